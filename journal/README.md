@@ -44,6 +44,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 
 - [raft-log](raft-log.md): A Raft log that writes each entry once, and how snapshots are copied.
 - [one-flush](one-flush.md): The log and the record of its end share one flush.
+- [distance](distance.md): Commands and reads overlap between buildings, and followers commit early among any number of voters.
 - [elections](elections.md): Replacing a killed leader without waiting for a timeout.
 - [current-disks](current-disks.md): A replica votes only from a disk that is known to be current.
 - [outlines](outlines.md): A replica gives up only the data that its group has.

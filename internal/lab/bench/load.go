@@ -44,7 +44,7 @@ type traffic struct {
 	// accepted, if set, is shown each accepted payment, from many goroutines.
 	accepted func(due time.Time, r *check.Receipt)
 	// timed, if set, is called as each request is answered, from many goroutines.
-	timed func(home entry.Outpost, due time.Time)
+	timed func(home entry.Outpost, due, sent time.Time)
 	// remember, if set, keeps the answered payments. With resend, the load sends those in place of new ones.
 	remember, resend *pastPayments
 }

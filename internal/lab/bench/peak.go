@@ -46,7 +46,11 @@ func Peak(ctx context.Context, o Options) (*Report, error) {
 		r.abortOn(r.switchDark("blackout"))
 		r.enter("load", "sending %s payments a wall second, and as many old ones again, for %v", grouped(uint64(r.wallRate())), o.Duration)
 		waits, past := &waitsByTime{began: time.Now()}, newPastPayments(len(r.sites), r.options.Seed)
-		t := traffic{rate: r.wallRate(), batch: cmp.Or(o.Batch, 1), duration: o.Duration, timed: waits.add}
+		calls := &waitsByTime{began: waits.began}
+		t := traffic{rate: r.wallRate(), batch: cmp.Or(o.Batch, 1), duration: o.Duration, timed: func(home entry.Outpost, due, sent time.Time) {
+			waits.add(home, due)
+			calls.add(home, sent)
+		}}
 		t.clients = cmp.Or(o.Clients, max(peakClients/len(r.sites)/t.batch, openBatchClients))
 		again := t
 		t.rewrite, t.remember, again.resend = r.involveBusiest, past, past
@@ -66,10 +70,11 @@ func Peak(ctx context.Context, o Options) (*Report, error) {
 		figures.add("offered_per_s", r.wallRate())
 		figures.add("resent_per_s", resent.perSecond(resent.total().repeated))
 		fresh.reportAnswers(figures)
-		before := slices.Concat(waits.between(0, calm)...)
-		normal := median(before)
+		normal := median(slices.Concat(waits.between(0, calm)...))
 		figures.add("calm_p50_ms", milliseconds(normal))
-		figures.add("calm_p99_ms", milliseconds(percentile(before, 99)))
+		settled := slices.Concat(calls.between(calm/2, calm)...) // the clients have connected by then
+		figures.add("calm_call_p50_ms", milliseconds(median(settled)))
+		figures.add("calm_call_p99_ms", milliseconds(percentile(settled, 99)))
 		if !r.local() {
 			r.caveat("no leader was stopped, as the replicas are not this machine's; ack_max_ms covers any that you stop")
 			return r.drain()

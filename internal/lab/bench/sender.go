@@ -197,7 +197,7 @@ func (s *sender) record(t ticket, sent time.Time, answers []*api.Answer, final e
 	}
 	s.outposts[t.home].answered(t.due, sent, len(s.receipts), t.payments-len(s.receipts), len(answers)-t.payments)
 	if s.timed != nil {
-		s.timed(t.home, t.due)
+		s.timed(t.home, t.due, sent)
 	}
 	if len(s.receipts) == 0 {
 		return nil

@@ -77,7 +77,8 @@ func (w *World) payAtRandom(leader *Machine) *waits {
 }
 
 func TestAPaymentTakesAboutOneTripBetweenBuildingsAndOneSync(t *testing.T) {
-	for _, layout := range []string{"abc", "aabb", "aabbc"} {
+	// With a pair in the leader's building, its follower hears of the commit only through the leader.
+	for layout, limit := range map[string]float64{"abc": 1.3, "aabb": 1.4, "aabbc": 1.4} {
 		for _, sync := range []time.Duration{ms / 5, ms} {
 			t.Run(fmt.Sprint(layout, " ", sync), func(t *testing.T) {
 				w := worldInBuildings(t, layout, sync)
@@ -86,7 +87,7 @@ func TestAPaymentTakesAboutOneTripBetweenBuildingsAndOneSync(t *testing.T) {
 				w.Sim.Run(2 * time.Second)
 				median, p99 := payments.quantile(0.5, tripBetweenBuildings+sync), payments.quantile(0.99, tripBetweenBuildings+sync)
 				t.Logf("over the floor: the median %.2f, and the p99 %.2f", median, p99)
-				w.Require(len(*payments) == 1000 && median < 1.3 && p99 < 2, "%d payments were answered", len(*payments))
+				w.Require(len(*payments) == 1000 && median < limit && p99 < 2, "%d payments were answered", len(*payments))
 				w.Finish()
 			})
 		}

@@ -1,0 +1,47 @@
+# Payments and reads between buildings
+
+A model wrote this, and the code that it describes.
+
+## The problem
+
+An outpost in three buildings has about 2 ms between its replicas. The floor for a payment is then one round trip and one sync.
+The proposer took any slow commit for a busy machine. Once commits took 3 ms, it gathered for 6, and it never had more than two small commands in flight.
+One ReadIndex request flew at a time, so a read first waited for another's trip. And only three voters committed early, so 2+2 and 2+2+1 took a second trip for the digest.
+
+A model's trial outside the repository spaced commands by a share of the commit time, everywhere. In the simulator, with 3.2 ms for a trip and a sync, the median fell from 6.4 ms to 4.2. On three shared cores it gained nothing.
+
+## The design
+
+**Tell distance from work.** Heartbeats already time each path. A path's distance is the least of its last 16 trips, since load lengthens most trips and distance lengthens all. Under 500 µs, replicas are neighbours, and quick commits go as before.
+
+- **Commands follow each other** at an eighth of the commit time. Among neighbours with slow commits, the gap is the commit time, and no longer 6 ms.
+- **Reads overlap** in the same way. Requests are numbered, and an answer confirms every read that arrived before its request was made. That also removed one of the reader's three queues.
+- **A read waits only for what was announced when it arrived.** It used to wait for what had been announced when it was confirmed, which is one trip later.
+- **Early commits work for any number of voters.** The leader tells a follower up to which entry a majority lacks only that follower's disk. A neighbour never trails while the majority is distant.
+
+## What each part gains
+
+These are in the simulator's virtual time, with 2 ms for a trip, 1 ms for a sync and 2,000 payments a second. Cells are the median and the p99 over the floor of 3 ms. Each row adds to the one above.
+
+| | 1+1+1 | 2+2 | 2+2+2 |
+|---|---|---|---|
+| Before | 2.09, 3.20 | 2.68, 3.87 | 2.75, 3.82 |
+| A command for each spell of work | 1.31, 1.57 | 1.93, 2.24 | 1.94, 2.23 |
+| Early commits for any number of voters | The same | 1.45, 2.20 | 1.93, 2.27 |
+| A neighbour never trails | The same | 1.37, 1.65 | The same |
+| Eight commands in a commit's time. Chosen | 1.23, 1.45 | 1.30, 1.53 | Not run |
+
+With a sync of 0.2 ms, 1+1+1 went from 1.55 to 1.02, and 2+2 from 2.45 to 1.12. Beside those payments, a read at the leader went from 1.98 trips to 1.01, and at a follower from 3.26 to 2.03.
+Quicker commands alone made the leader's reads worse, at 2.31 trips, as more had been announced by the time of their confirmation.
+
+A disk writes one record at a time, so a payment waits for half a sync on average before its own. That puts the true floor of the table at 1.17.
+2+2+2 still takes two trips: its majority needs two distant disks, and neither hears of the other's except through the leader.
+
+## What failed
+
+- **Early commits alone did little for 2+2.** The two distant followers committed first, so they ranked as the quickest. The neighbour then trailed, and its disk was the one that they needed.
+- **The first gap ignored the work once there was any distance.** On a host that withheld most of its CPU, one run of `steady` had a median of 986 ms, beside 41 and 10 ms before the change.
+  The host may explain that, but a starved machine can also pass for distant, and would then send eight times the commands. The gap now grows with the work that the distance doesn't cover.
+- `TestSlowCommitsAreGathered` counted steps as commands of payments, and passed only through the 6 ms. It now leaves steps out, and has tighter limits on the waits.
+
+Three planted bugs each fail a test: counting a follower's own answer as another's, confirming a read with an earlier request, and reading without the announced index.
