@@ -78,14 +78,15 @@ const (
 
 // These are package request's.
 var (
-	ErrBadBatch     = request.ErrBadBatch
-	ErrNotUpgraded  = request.ErrNotUpgraded
-	ReleaseAfter    = request.ReleaseAfter
-	ReleaseAt       = request.ReleaseAt
-	ErrRevoked      = request.ErrRevoked
-	ErrStaleVerdict = request.ErrStaleVerdict
-	Prepare         = request.Prepare
-	ValidKey        = request.ValidKey
+	ErrBadBatch           = request.ErrBadBatch
+	ErrDetailsNotUpgraded = request.ErrDetailsNotUpgraded
+	ErrNotUpgraded        = request.ErrNotUpgraded
+	ReleaseAfter          = request.ReleaseAfter
+	ReleaseAt             = request.ReleaseAt
+	ErrRevoked            = request.ErrRevoked
+	ErrStaleVerdict       = request.ErrStaleVerdict
+	Prepare               = request.Prepare
+	ValidKey              = request.ValidKey
 )
 
 //nolint:revive // These are package intake's.

@@ -24,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/enrolling"
 	"meridian.example/meridian/internal/ledger/formats"
@@ -117,6 +118,8 @@ type Options struct {
 	// TokenBytes is how much of the tokens' records is gathered in memory before it is written.
 	TokenBytes int
 	Dated      dating.Options
+	// DetailsPages is the pages in each file of details. Only tests set it, alike for all replicas.
+	DetailsPages int64
 	// Memory is the replica's budget, from which the ledger and its stores take their shares.
 	Memory *memory.Budget
 }
@@ -139,6 +142,7 @@ type Ledger struct {
 	recovery *recovery.State
 	contacts *contacts.Plan
 	parts    *part.Set
+	details  *detailing.State
 	keys     *keying.Index
 	streams  *streams.Held
 
@@ -202,6 +206,8 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
 	l.releaser = &dating.Releaser{State: dating.Part.In(l.parts), Home: c.Home, Accounts: l.accounts}
 	l.own = &paying.OwnStream{Format: format, Releaser: l.releaser, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery}
+	l.details = detailing.Part.In(l.parts)
+	l.details.Waiters.Watches, l.keys.Details, l.own.Details, l.own.Drops = c.Watches, l.details, l.details, &l.keys.Drops
 	l.own.Banks = banking.Part.In(l.parts)
 	l.accounts.Unreserved, l.accounts.Format = l.own.Banks.Unreserved, format
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
@@ -293,6 +299,9 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
 		return err
 	}
+	if err := l.details.Log.Open(l.fs, l.fs.PathJoin(c.Dir, detailsDir), c.Options.DetailsPages); err != nil {
+		return err
+	}
 	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
@@ -327,7 +336,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
-	err = errors.Join(err, l.tokens.Close(), l.batches.KeyLog.Close())
+	err = errors.Join(err, l.tokens.Close(), l.batches.KeyLog.Close(), l.details.Log.Close())
 	return errors.Join(err, l.releaser.Close())
 }
 

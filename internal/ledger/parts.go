@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/ledger/cards"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/managing"
@@ -32,6 +33,7 @@ var parts = []part.Kind{
 	spendable.FinalPart,
 	spendable.DuePart,
 	closing.StagedPart,
+	detailing.Part,
 }
 
 // partEnv is what a part knows while the command at index is applied.

@@ -30,11 +30,13 @@ const (
 	tokenBytesPerWork = 4
 )
 
-// memoWork is what the memos of some batches cost to replay, beyond their rows. A short memo counts for nothing.
+// memoWork is what the memos and the details of some batches cost to replay, beyond their rows. A short memo counts for nothing.
 func memoWork(batches []request.LoggedBatch) (work int) {
 	for i := range batches {
 		for j := range batches[i].Rows {
-			work += len(batches[i].Rows[j].Memo) / bytesPerWork
+			if work += len(batches[i].Rows[j].Memo) / bytesPerWork; batches[i].Rows[j].Details != nil {
+				work += detailsWork
+			}
 		}
 	}
 	return work
@@ -99,6 +101,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog := *l.batches.KeyLog
+	detailsPages, coldPages := l.details.Pages()
 	l.mu.Unlock()
 
 	began := l.clock.now()
@@ -110,7 +113,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [6][]disk.File
+		var files [7][]disk.File
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
 			return err
 		}
@@ -129,7 +132,10 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[5], err = keyLog.Sync(); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir} {
+		if files[6], err = l.details.Log.Sync(detailsPages, coldPages); err != nil {
+			return err
+		}
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir} {
 			for _, f := range files[i] {
 				f.Name = path.Join(dir, f.Name)
 				snapshot.Files = append(snapshot.Files, f)

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/money"
@@ -37,6 +38,7 @@ type arrival struct {
 	// cleared is the work on credit on arrival, which shares the job.
 	cleared arriving.Summed
 	added   advising.Added
+	parcels detailing.Arrived
 }
 
 // finality is the result of merging and hashing up to the frontier.
@@ -66,7 +68,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits() || in.added.News()
+	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits() || in.added.News() || in.parcels.News()
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -93,6 +95,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		err = l.releaseDue()
 	}
 	if err == nil {
+		l.followReports(next)
 		err = l.attend()
 	}
 	if err == nil {
@@ -160,6 +163,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
 	clearArrived := l.clearer.Begin(next.FinalLimits(summary.Format))
 	addLater := l.adviser.Adder.Begin(next.Advices, l.recovery.Closings.ID())
+	unpack := l.beginParcels(next)
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
 		defer l.clock.since(began, stageTakingIn)
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
@@ -169,6 +173,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		if a.Err == nil {
 			a.added, a.Err = addLater(l.streams.Store.View(), a.cleared.Counts())
 		}
+		a.parcels = unpack()
 		return a
 	}, done)
 	file := l.releaser.Begin()
@@ -283,6 +288,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		l.accounts.Open(&in.Openings[i])
 	}
 	l.followTerms(&in.Result)
+	l.installDetails(in)
 	for _, run := range in.Held {
 		// A piece that extends a backup's chain confirms it, unless it may come from that backup.
 		if !run.Parked || l.format.Get() < Format4 {
@@ -339,7 +345,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 // screen removes from a step what this outpost must not take in.
 func (l *Ledger) screen(next *Step) {
 	if next.LastClosing != l.recovery.Closings.ID() { // a closing has been committed since the leader gathered it
-		next.Pieces, next.Watermarks = nil, nil
+		next.Pieces, next.Watermarks, next.Parcels = nil, nil, nil
 	}
 	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return int(m.Stream) >= l.Outposts })
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {

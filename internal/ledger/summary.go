@@ -25,6 +25,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()
 	s.Roster, s.Dropped = *l.Roster, len(l.keys.Drops) > 0
+	s.Details = l.publishDetails()
 	s.Unreadable = l.streams.DescribeUnreadable(l.format.Get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

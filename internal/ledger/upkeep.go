@@ -20,7 +20,7 @@ type upkeep struct {
 	stopped atomic.Bool
 	onError func(error)
 
-	streams, keys, tokens, backlog backgroundTask
+	streams, keys, tokens, details, backlog backgroundTask
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -96,6 +96,7 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.streams, l.config.Loops.Streams, l.maintainStreams)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
 	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
+	start(&l.upkeep.details, l.config.Loops.Keys, l.details.Log.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
 }
 
@@ -114,6 +115,9 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 	if kind != formats.BatchesCommand || size >= worthWaking {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
+	}
+	if err := l.keepUpWithDetails(); err != nil {
+		return err
 	}
 	if l.tokens.Due() {
 		l.upkeep.tokens.wake()

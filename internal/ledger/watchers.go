@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/formats"
 )
@@ -9,6 +10,7 @@ import (
 type standing struct {
 	closings uint64
 	unfit    bool
+	retired  entry.Outposts
 }
 
 // wakeWatchers ends a command. The accounts have woken their own watchers as they changed.
@@ -20,7 +22,7 @@ func (l *Ledger) wakeWatchers(kind byte) {
 	if kind == formats.ControlCommand {
 		watches.Changed(watch.Controls)
 	}
-	if now := (standing{l.recovery.Closings.ID(), l.recovery.Unfit()}); now != l.standing {
+	if now := (standing{l.recovery.Closings.ID(), l.recovery.Unfit(), l.Roster.Retired()}); now != l.standing {
 		l.standing = now
 		watches.WakeAll()
 	}

@@ -18,7 +18,9 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	if err == nil {
 		proposal, err = ledger.Prepare(b, r.home)
 	}
-	if l := r.ledger.Load(); err == nil && l != nil && proposal.Size() > 0 {
+	if l := r.ledger.Load(); err == nil && proposal.HasDetails() && r.proposer.state.format() < ledger.Format7 { // no command could hold it
+		err = ledger.ErrDetailsNotUpgraded
+	} else if err == nil && l != nil && proposal.Size() > 0 {
 		proposal, err = l.StopOldBatch(b, proposal)
 	}
 	switch {

@@ -13,6 +13,8 @@ import (
 const (
 	MaxEndToEndIDRunes = 35
 	MaxRemittanceRunes = 140
+	// MaxDetailsBytes is the most that both take together.
+	MaxDetailsBytes = utf8.UTFMax * (MaxEndToEndIDRunes + MaxRemittanceRunes)
 )
 
 // Details are a payment's references. They are saved with it and go only to its payee's outpost,
@@ -132,4 +134,9 @@ const (
 // String is the state's stable name in the API. NoDetails has none.
 func (s DetailsState) String() string {
 	return [...]string{"", "present", "pending", "lost", "elsewhere"}[s]
+}
+
+// FirstHasDetails reports whether the first entry has details.
+func (p Packed) FirstHasDetails() bool {
+	return p.First().Extended() && ExtraFlags(p[CanonicalHeader])&FlagDetailed != 0
 }

@@ -1,24 +1,128 @@
-// Package detailing keeps payments' details, and makes and commits their parcels (R26).
 package detailing
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/parcel"
+	"meridian.example/meridian/internal/base/spans"
+	"meridian.example/meridian/internal/ledger/roster"
+	"meridian.example/meridian/internal/storage/detaillog"
 )
 
 // View is the committed details as of one step. It implements parcel.Ledger.
-type View struct{}
+type View struct {
+	moment  Moment
+	held    []parcel.Held
+	awaited []entry.Number
+}
 
-// Parcels implements parcel.Ledger.
-func (v *View) Parcels() []parcel.Held { return nil }
+// Standing is what a View needs of the rest of the ledger.
+type Standing struct {
+	Names
+	Roster *roster.Roster
+	// Counts is how many entries of each stream are held.
+	Counts []entry.Number
+	Now    entry.Time
+	// Sends says that every outpost reads parcels, and that the own entries all have their serials: the outpost isn't recovering, and has no tail.
+	Sends bool
+}
 
-// Parcel implements parcel.Ledger.
-func (v *View) Parcel(entry.Outpost, entry.Number, entry.Number) (parcel.Parcel, error) {
-	return parcel.Parcel{}, errors.ErrUnsupported
+// Publish forgets what rewinds and the clock have made void, and gives a view. Only the apply loop may call it.
+func (s *State) Publish(at Standing) *View {
+	s.holds = slices.DeleteFunc(s.holds, func(m holdMark) bool { return m.until <= at.Now })
+	v := &View{moment: s.At(at.Names)}
+	for i, count := range at.Counts {
+		other := entry.Outpost(i)
+		s.sent[other], s.awaited[other] = min(s.sent[other], at.Counts[at.Home]), min(s.awaited[other], count)
+		if other == at.Home {
+			continue
+		}
+		// A destination that has lost entries to a cut knows only that it awaits nothing beyond the cut, so the range goes that far.
+		last := min(max(s.sent[other], lastCut(at.Closings, at.Home)), at.Counts[at.Home])
+		if last > 0 && at.Sends && !(at.Retired | at.Roster.Vacant).Has(other) {
+			v.held = append(v.held, parcel.Held{Route: parcel.Route{Stream: at.Home, To: other}, Numbers: []entry.Range{{First: 1, Last: last}}})
+		}
+		if numbers := v.moment.committed(other); len(numbers) > 0 {
+			v.held = append(v.held, parcel.Held{Route: parcel.Route{Stream: other, To: at.Home}, Numbers: numbers})
+		}
+		if n := s.uncovered(&v.moment, other); n > 0 {
+			v.awaited = slices.Grow(v.awaited, len(at.Counts))[:len(at.Counts)]
+			v.awaited[other] = n
+		}
+	}
+	return v
+}
+
+// uncovered counts the numbers of a stream that parcels must yet cover, before none of its held entries has pending details.
+func (s *State) uncovered(m *Moment, stream entry.Outpost) entry.Number {
+	if s.awaited[stream] == 0 {
+		return 0
+	}
+	return s.awaited[stream] - m.Settled(stream).CountIn(entry.Range{First: 1, Last: s.awaited[stream]})
+}
+
+// Delivered reports whether a leaver may end its stream: it has all its own incoming details, and each destination has reported
+// those that it sent. reported is Step's. One that has left did so only once it had its details. Only the apply loop may call it.
+func (s *State) Delivered(names Names, r *roster.Roster, reported []entry.Number) bool {
+	m := s.At(names)
+	for other := range entry.FirstOutposts(len(r.Members)).All() {
+		has := entry.Number(0)
+		if int(other) < len(reported) {
+			has = reported[other]
+		}
+		if s.uncovered(&m, other) > 0 || has < s.sent[other] && !(r.Left|r.Vacant).Has(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// Parcels implements parcel.Ledger. v may be nil.
+func (v *View) Parcels() []parcel.Held {
+	if v == nil {
+		return nil
+	}
+	return v.held
 }
 
 // Awaited is by stream, or nil: how many numbers up to its last held entry with details for this outpost no parcel has covered yet.
-// All details are here, or known to be lost, if each is 0.
-func (v *View) Awaited() []entry.Number { return nil }
+// It is nil just if no held entry's details are pending. v may be nil.
+func (v *View) Awaited() []entry.Number {
+	if v == nil {
+		return nil
+	}
+	return v.awaited
+}
+
+// Parcel implements parcel.Ledger. Its body has a record for each entry, whose key counts from 1 at first.
+func (v *View) Parcel(to entry.Outpost, first, last entry.Number) (parcel.Parcel, error) {
+	m := &v.moment
+	p := parcel.Parcel{Route: parcel.Route{Stream: m.Home, To: to}, Range: entry.Range{First: first, Last: last}}
+	if first > last || !slices.ContainsFunc(v.held, func(h parcel.Held) bool { return h.Route == p.Route && spans.Set(h.Numbers).Covers(p.Range) }) {
+		return p, fmt.Errorf("this outpost can make no parcel of its entries %d to %d", first, last)
+	}
+	p.Incarnation, p.Last = m.life(m.Home, first)
+	p.Last = min(p.Last, last)
+	reader, body := m.log.Reader(), new(detaillog.Encoder)
+	defer reader.Close()
+	for n := first; n <= p.Last; { // a run of numbers whose serials follow each other
+		_, end := m.Drops.Origin(n)
+		end, serial := min(end, p.Last), m.Drops.Serial(n)
+		err := reader.Range(ownSource(m.Home, to), serial, serial+uint64(end-n), func(own *detaillog.Record) bool {
+			r, number := *own, n+entry.Number(own.Key-serial)
+			if r.Key = uint64(number-first) + 1; !body.Fits(&r, parcel.MaxBody) {
+				p.Last = number - 1
+				return false
+			}
+			body.Add(&r)
+			return true
+		})
+		if n = end + 1; err != nil {
+			return p, err
+		}
+	}
+	p.Body = body.AppendTo(nil)
+	return p, nil
+}

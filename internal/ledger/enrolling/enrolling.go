@@ -24,6 +24,8 @@ type Clerk struct {
 	*paying.Applier
 	// Admitted makes the entries that a restore has put off until this outpost may write.
 	Admitted func()
+	// Undelivered says that this outpost still awaits details, or that some of its own have yet to be reported (R26). It is set for each step.
+	Undelivered bool
 }
 
 // Apply carries out a command. An error is a refusal, and changes nothing. The caller then widens the ledger if the roster has grown.

@@ -45,7 +45,7 @@ func (c *Clerk) windUp() (more bool, err error) {
 	again := sweep.Again
 	*sweep = roster.Sweep{}
 	// A span of doubt that never ended would keep every later period from being complete.
-	if sponsor, _ := c.Roster.Sponsor(); !again && sponsor != c.Home && !c.Own.InDoubt {
+	if sponsor, _ := c.Roster.Sponsor(); !again && sponsor != c.Home && !c.Own.InDoubt && !c.Undelivered {
 		c.writeLast()
 	}
 	return false, nil

@@ -35,7 +35,9 @@ type Result struct {
 	Reserved table.Table[entry.Amount]
 	Changes  []entry.Entry
 	// Events are their entries that change the roster.
-	Events    []roster.Event
+	Events []roster.Event
+	// Detailed is by stream, or nil: the last entry that is now held and has details for this outpost, or 0.
+	Detailed  []entry.Number
 	Heard     []order.Heard
 	Conflicts []Conflict
 	// Newest is the latest date of the entries that have come below a usable watermark, or 0.
@@ -81,6 +83,10 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
 		for rest, n := run.Entries, run.First; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
+			if rest.First().To().Home() == ig.Home && rest.FirstHasDetails() {
+				in.Detailed = slices.Grow(in.Detailed, ig.Outposts-len(in.Detailed))[:ig.Outposts]
+				in.Detailed[run.Stream] = n
+			}
 			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
 				*in.Reserved.At(h.From()) += more
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {

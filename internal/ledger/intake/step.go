@@ -58,9 +58,12 @@ type Step struct {
 	KeySeed uint64
 	// Parcels are the details that the links have brought for this outpost (R26). They must be nil before Format7.
 	Parcels []parcel.Parcel
+	// Reported is by destination: the numbers from 1 of this outpost's parcels that it has reported committing, under the same closings.
+	// Only a leaver needs it, and it must be nil before Format7.
+	Reported []entry.Number
 }
 
-// These are added to the byte of the common format if Confirmed, KeySeed or Parcels follow.
+// These are added to the byte of the common format if Confirmed, KeySeed, or Parcels and Reported follow.
 const hasConfirmed, hasKeySeed, hasParcels = 0x80, 0x40, 0x20
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
@@ -88,8 +91,12 @@ func (s *Step) Append(buf []byte) []byte {
 		buf[flags] |= hasKeySeed
 		buf = wire.Uint(buf, s.KeySeed)
 	}
-	if len(s.Parcels) > 0 {
+	if len(s.Parcels)+len(s.Reported) > 0 {
 		buf[flags] |= hasParcels
+		buf = wire.Uint(buf, len(s.Reported))
+		for _, n := range s.Reported {
+			buf = wire.Uint(buf, n)
+		}
 		buf = wire.Uint(buf, len(s.Parcels))
 	}
 	for _, p := range s.Parcels {
@@ -133,6 +140,9 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 		}
 		if format >= formats.V7 && s.CommonFormat&hasParcels != 0 {
 			s.CommonFormat &^= hasParcels
+			for range r.Below(uint64(outposts) + 1) {
+				s.Reported = append(s.Reported, entry.Number(r.Uint()))
+			}
 			for range r.Count() {
 				s.Parcels = append(s.Parcels, parcel.Read(&r))
 			}

@@ -138,8 +138,19 @@ func (ix *Index) CheckDuplicate(r *request.Request) (request.Answer, error) {
 	return ix.checkGuard(r)
 }
 
-// checkGuard answers a request that matches a guard and doesn't allow that.
+// checkGuard answers a request that matches a guard and doesn't allow that. Its text may have been the memo of its first try.
 func (ix *Index) checkGuard(r *request.Request) (request.Answer, error) {
+	answer, err := ix.checkOwnGuard(r)
+	if former, ok := r.WithTextAsMemo(); ok && err == nil {
+		var other request.Answer
+		if other, err = ix.checkOwnGuard(&former); other.Number > answer.Number {
+			answer = other
+		}
+	}
+	return answer, err
+}
+
+func (ix *Index) checkOwnGuard(r *request.Request) (request.Answer, error) {
 	if r.AllowDuplicate {
 		return request.Answer{}, nil
 	}

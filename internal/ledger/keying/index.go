@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -24,6 +25,7 @@ type Index struct {
 	Accounts *money.Accounts
 	Streams  *streams.Held
 	Recovery *recovery.State
+	Details  *detailing.State
 	Work     *int
 	// NoneBeforeFormat4 remembers that the outpost accepted no request before that format. It only saves searches.
 	NoneBeforeFormat4 atomic.Bool

@@ -1,6 +1,8 @@
 package keying
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -11,7 +13,21 @@ import (
 
 // Matches gives the entries for which r is a possible duplicate, and lists up to most. It needs the read lock.
 func (ix *Index) Matches(r *request.Request, now entry.Time, most int) (request.Matches, error) {
-	return ix.matchesIn(ix.Keyless.seriesOf(r), now, most)
+	all, err := ix.matchesIn(ix.Keyless.seriesOf(r), now, most)
+	former, ok := r.WithTextAsMemo()
+	if err != nil || !ok {
+		return all, err
+	}
+	more, err := ix.matchesIn(ix.Keyless.seriesOf(&former), now, most)
+	return joined(all, more, most), err
+}
+
+// joined gives the matches of two series, and lists the newest.
+func joined(a, b request.Matches, most int) request.Matches {
+	a.Count, a.Newest = a.Count+b.Count, append(a.Newest, b.Newest...)
+	slices.SortFunc(a.Newest, func(a, b request.Match) int { return cmp.Compare(b.ID.Number, a.ID.Number) })
+	a.Newest = a.Newest[:min(most, len(a.Newest))]
+	return a
 }
 
 func (ix *Index) matchesIn(series guardSeries, now entry.Time, most int) (m request.Matches, err error) {

@@ -1,9 +1,6 @@
 package keying
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -51,11 +48,9 @@ func (ix *Index) MatchesFor(bank entry.Bank, r *request.Request, most int) (all 
 			if err != nil {
 				return all, err
 			}
-			all.Count, all.Newest, first = all.Count+m.Count, append(all.Newest, m.Newest...), first+size
+			all, first = joined(all, m, most), first+size
 		}
 	}
-	slices.SortFunc(all.Newest, func(a, b request.Match) int { return cmp.Compare(b.ID.Number, a.ID.Number) })
-	all.Newest = all.Newest[:min(most, len(all.Newest))]
 	return all, nil
 }
 

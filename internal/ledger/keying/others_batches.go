@@ -30,6 +30,9 @@ func (ix *Index) PaidOthersBatch(b *request.Batch, counts func(*entry.Entry) boo
 					return false, err
 				}
 				single := request.Request{From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
+				if single.Details, err = ix.Details.OfOwn(record.Number, &e); err != nil {
+					return false, err
+				}
 				paid = paid || e.Kind == entry.Payment && counts(&e) && single.Fingerprint() != record.Fields
 			}
 		}

@@ -103,6 +103,8 @@ func (ba *Applier) turnAway(b *request.LoggedBatch) error {
 		return keying.ErrGuarding
 	case b.NeedsV5 && ba.Streams.CommonFormat < formats.V5:
 		return request.ErrNotUpgraded
+	case b.Detailed && ba.Streams.CommonFormat < formats.V7:
+		return request.ErrDetailsNotUpgraded
 	case b.HasStaleVerdict(ba.Accounts):
 		return request.ErrStaleVerdict
 	}

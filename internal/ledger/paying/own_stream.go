@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -30,10 +31,12 @@ type OwnStream struct {
 	Banks    *banking.State
 	Holds    *holding.Keeper
 	Manager  *managing.Manager
+	Details  *detailing.State
+	Drops    *recovery.Drops
 
 	// InDoubt says that the clock that dates new entries is in doubt. It is set for each command.
 	InDoubt bool
-	// Unread is set once an own entry could not be read. The ledger must then stop.
+	// Unread is set once an own entry could not be read, or its details saved. The ledger must then stop.
 	Unread error
 
 	// unflushed holds the entries of the current command that are not yet in the store.
@@ -50,7 +53,10 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 		own.BeginDoubt()
 		own.Streams.Doubts.Extend(own.Streams.Home, own.Stamps.Reading)
 	}
-	if own.Streams.CommonFormat < formats.V5 {
+	if r.Details != nil {
+		extras = extras.WithDetails(true)
+	}
+	if own.Streams.CommonFormat < formats.V5 && !extras.Detailed() {
 		extras = entry.Extras{}
 	}
 	n := len(own.unflushed)
@@ -69,6 +75,9 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 	if own.hasTerms(e) {
 		own.bookTerms(number, e)
 	}
+	if extras.Detailed() {
+		own.bookDetails(number, e, r.Details)
+	}
 	own.Accounts.PendAndBook(e)
 	own.follow(e)
 	own.Recovery.NoteMade(number)
@@ -85,6 +94,9 @@ func (own *OwnStream) BeginDoubt() {
 func (own *OwnStream) Book(n entry.Number, e *entry.Entry) {
 	if own.hasTerms(e) {
 		own.bookTerms(n, e)
+	}
+	if e.Extras.Detailed() {
+		own.bookDetails(n, e, nil)
 	}
 	own.Accounts.Book(e)
 	own.follow(e)

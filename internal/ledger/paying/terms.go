@@ -50,7 +50,12 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	if refusal = cmp.Or(refusal, ba.Authorize(new(request.Backing(&e)))); refusal != 0 {
 		return request.Answer{Outcome: request.Refused, Reason: refusal}, nil
 	}
-	answer := request.Answer{Outcome: request.Accepted, Number: ba.Own.appendDraft(&e)}
+	made := request.For(&e)
+	if made.Details, err = ba.detailsOf(&r.Request); err != nil {
+		return request.Answer{}, err
+	}
+	answer := request.Answer{Outcome: request.Accepted}
+	_, answer.Number = ba.Own.Append(&made, e.Extras)
 	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close; e.Kind == entry.Close {
 		err = ba.Forward(e.From)
 	}

@@ -84,23 +84,10 @@ func (qs *Queries) rewindToDoubts(view *streamstore.View, counts []entry.Number,
 	return nil
 }
 
-// Feed gives an account's next events. Each entry comes exactly once as final,
-// in final order. Before that it comes once as pending, unless it is final by
-// then or a later entry of its stream was seen first. A cursor is good on
-// every replica of the outpost, and after any restore. The page then says what that took back.
-// A dated credit comes only once it is released, and so may come out of order.
-func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
-	return qs.feed(id, cursor, limit, false)
-}
-
-// FeedWithUnreleased is Feed for a reader that also wants to see dated credits while they wait.
-func (qs *Queries) FeedWithUnreleased(id entry.Account, cursor []byte, limit int) (Page, error) {
-	return qs.feed(id, cursor, limit, true)
-}
-
+// feed is Feed without details.
 func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased bool) (Page, error) {
 	_, at, err := qs.about(id)
-	page := Page{FinalPosition: at.tip.Position}
+	page := Page{FinalPosition: at.tip.Position, closings: at.closings.ID()}
 	if err != nil {
 		return page, err
 	}

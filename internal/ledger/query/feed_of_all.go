@@ -7,11 +7,10 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// FeedOfAll is Feed for some accounts of this outpost. Each entry comes exactly once as final,
-// in final order, and once before that as pending, unless it is final by then.
-func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit int) (Page, error) {
+// feedOfAll is FeedOfAll without details.
+func (qs *Queries) feedOfAll(accounts entry.AccountRanges, cursor []byte, limit int) (Page, error) {
 	w := sweep{moment: qs.current(), accounts: accounts}
-	page := Page{FinalPosition: w.tip.Position}
+	page := Page{FinalPosition: w.tip.Position, closings: w.closings.ID()}
 	given, cursor := cutEarlyRuns(cursor, len(w.tip.Counts))
 	place, err := w.resumeFeed(cursor, &page)
 	if err != nil {

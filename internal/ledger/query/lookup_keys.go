@@ -45,16 +45,20 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (own map[e
 		if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, nil, err
 		}
-		switch row := found.Row; {
+		rows := []Row{found.Row}
+		if err := qs.AddDetails(rows, nil); err != nil {
+			return nil, nil, err
+		}
+		switch row := rows[0]; {
 		case err != nil || found.Refusal != 0 || row.Number <= after || row.Kind != entry.Payment || row.From != c.payer:
-		case hasOnlyFieldsOf(&row.Entry, found.Fingerprint):
+		case hasOnlyFieldsOf(&row, found.Fingerprint):
 			own[row.Number] = c.text
 		default:
 			texts[row.Number] = append(texts[row.Number], c.text)
 			key := otherKey{c.text, found.Fingerprint}
 			switch earlier, second := others[row.Number]; { // then they are a batch's and its row's
-			case !second || isBatchOf(&row.Entry, key.text, earlier.fingerprint):
-			case isBatchOf(&row.Entry, earlier.text, key.fingerprint):
+			case !second || isBatchOf(&row, key.text, earlier.fingerprint):
+			case isBatchOf(&row, earlier.text, key.fingerprint):
 				continue
 			default: // nothing tells which is which
 				uses[key]++
@@ -90,9 +94,15 @@ func (qs *Queries) KeysAfter(ctx context.Context, after entry.Number) (own map[e
 	return own, batches, nil
 }
 
-// hasOnlyFieldsOf reports whether a fingerprint is that of a single payment that gave nothing but its entry's fields.
-func hasOnlyFieldsOf(e *entry.Entry, fingerprint uint64) bool {
-	atTime, afterWait := request.For(e), request.For(e)
+func requestFor(row *Row) request.Request {
+	r := request.For(&row.Entry)
+	r.Details = row.Details.OrNil()
+	return r
+}
+
+// hasOnlyFieldsOf reports whether a fingerprint is that of a single payment that gave nothing but its entry's fields and details.
+func hasOnlyFieldsOf(e *Row, fingerprint uint64) bool {
+	atTime, afterWait := requestFor(e), requestFor(e)
 	if release := e.ReleaseAt(); release != 0 {
 		atTime.Release, afterWait.Release = request.ReleaseAt(release), request.ReleaseAfter(release.Sub(e.AcceptedAt))
 	}
@@ -100,8 +110,8 @@ func hasOnlyFieldsOf(e *entry.Entry, fingerprint uint64) bool {
 }
 
 // isBatchOf reports whether a fingerprint is that of the batch in which a sheet of lost payments sends an entry under a key.
-func isBatchOf(e *entry.Entry, key string, fingerprint uint64) bool {
-	row := request.For(e)
+func isBatchOf(e *Row, key string, fingerprint uint64) bool {
+	row := requestFor(e)
 	if release := e.ReleaseAt(); release != 0 {
 		row.Release = request.ReleaseAt(release)
 	}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -45,6 +46,7 @@ type Queries struct {
 	credit   *arriving.State
 	dated    *dating.State
 	keyLog   *banking.KeyLog
+	details  *detailing.State
 	holds    *holding.State
 	managed  *managing.State
 	caller   streamstore.Caller // or nil
@@ -61,6 +63,7 @@ func New(
 		credit:  arriving.Part.In(parts),
 		dated:   dating.Part.In(parts),
 		keyLog:  banking.KeysPart.In(parts),
+		details: detailing.Part.In(parts),
 		holds:   holding.Part.In(parts),
 		managed: managing.Part.In(parts),
 	}
@@ -93,8 +96,9 @@ type moment struct {
 	parallel func(n int, f func(i int))
 	caller   streamstore.Caller
 	// drops leads from the own stream's numbers to the keyLog's serials.
-	keyLog banking.KeyLog
-	drops  recovery.Drops
+	keyLog  banking.KeyLog
+	drops   recovery.Drops
+	details detailing.Moment
 	// cleared and standing are set in a read about one account.
 	cleared  clearedFor
 	standing standing
@@ -116,6 +120,7 @@ func (qs *Queries) moment() moment {
 	}
 	m.parallel, m.caller, m.format = qs.accounts.Parallel, qs.caller, qs.Format()
 	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
+	m.details = qs.details.At(detailing.Names{Home: m.home, Closings: m.closings, Drops: m.drops, Retired: ss.Roster.Retired()})
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -71,7 +73,7 @@ func AnyMemoDigest(to entry.Account, amount entry.Amount) uint32 {
 	return uint32(xxh3.Hash(b[:]))
 }
 
-// Search asks for the payments of one stream that have one of some digests.
+// Search asks for the payments of one stream that have one of some digests. One with no memo is also found by its remittance text.
 type Search struct {
 	Stream  entry.Outpost
 	Since   entry.Time // of acceptance
@@ -108,7 +110,8 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 	if err != nil {
 		return page, err
 	}
-	f := newFinder(q)
+	f := newFinder(q, &at)
+	defer f.details.Close()
 	find := f.inAll
 	if !q.Only.None() {
 		find = f.inAccount
@@ -117,7 +120,7 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 		page.Rows = append(page.Rows, at.row(q.Stream, n, *e))
 		return len(page.Rows) < limit
 	})
-	if err != nil {
+	if err = cmp.Or(err, f.err); err != nil {
 		return page, err
 	}
 	if err := qs.markCleared(at, page.Rows); err != nil {
@@ -183,10 +186,13 @@ func (f bitFilter) has(n uint32) bool { return f[int(n/64)&(len(f)-1)]>>(n%64)&1
 type finder struct {
 	Search
 	money, whole bitFilter
+	details      detailing.Finder
+	// err is that of the first details which could not be read.
+	err error
 }
 
-func newFinder(q Search) *finder {
-	f := &finder{q, newBitFilter(len(q.Digests)), newBitFilter(len(q.Digests))}
+func newFinder(q Search, at *moment) *finder {
+	f := &finder{Search: q, money: newBitFilter(len(q.Digests)), whole: newBitFilter(len(q.Digests)), details: at.details.Finder()}
 	for _, digest := range q.Digests {
 		f.money.add(digest >> memoBits)
 		f.whole.add(digest)
@@ -194,15 +200,30 @@ func newFinder(q Search) *finder {
 	return f
 }
 
-func (f *finder) matches(e *entry.Entry) bool {
+func (f *finder) matches(n entry.Number, e *entry.Entry) bool {
 	if e.Kind != entry.Payment || e.AcceptedAt < f.Since || !f.Sees(e.From) && !f.Sees(e.To) {
 		return false
 	}
 	if like := f.like; like != nil {
 		return e.From == like.From && e.To == like.To && e.Amount == like.Amount
 	}
+	return f.wants(AnyMemoDigest(e.To, e.Amount)) || f.wantsText(e, e.Memo) || e.Memo == "" && e.Extras.Detailed() && f.wantsDetails(n, e)
+}
+
+func (f *finder) wantsText(e *entry.Entry, text string) bool {
 	var space [2]uint32
-	return f.wants(AnyMemoDigest(e.To, e.Amount)) || slices.ContainsFunc(AppendDigests(space[:0], e.To, e.Amount, e.Memo), f.wants)
+	return slices.ContainsFunc(AppendDigests(space[:0], e.To, e.Amount, text), f.wants)
+}
+
+// wantsDetails is for a payment with no memo, whose remittance text stands in for one. Text that this outpost lacks may be any.
+func (f *finder) wantsDetails(n entry.Number, e *entry.Entry) bool {
+	money := moneyDigest(e.To, e.Amount)
+	if i, _ := slices.BinarySearch(f.Digests, money<<memoBits); i == len(f.Digests) || f.Digests[i]>>memoBits != money {
+		return false
+	}
+	d, state, err := f.details.Of(f.details.Closings.Name(f.Stream, n), e)
+	f.err = cmp.Or(f.err, err)
+	return state != entry.DetailsPresent || f.wantsText(e, d.Remittance)
 }
 
 func (f *finder) wants(digest uint32) bool {
@@ -224,7 +245,7 @@ func (f *finder) inAccount(view *streamstore.View, span entry.Range, take func(e
 		if k := block.Of(m.Number); k >= next {
 			blocks, next = blocks+1, k+1
 		}
-		if f.matches(&m.Entry) && !take(m.Number, &m.Entry) || blocks > searchBlocks {
+		if f.matches(m.Number, &m.Entry) && !take(m.Number, &m.Entry) || blocks > searchBlocks {
 			return m.Number, nil
 		}
 	}
@@ -251,7 +272,7 @@ func (f *finder) inAll(view *streamstore.View, span entry.Range, take func(entry
 			money[i] = moneyDigest(entries[i].To, entries[i].Amount)
 		}
 		for i := range entries {
-			if f.money.has(money[i]) && f.matches(&entries[i]) && !take(n, &entries[i]) {
+			if f.money.has(money[i]) && f.matches(n, &entries[i]) && !take(n, &entries[i]) {
 				return n, nil
 			}
 			n++

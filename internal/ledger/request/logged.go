@@ -31,6 +31,7 @@ type LoggedBatch struct {
 	AnyPayer        bool
 	Bank            entry.Bank
 	NeedsV5         bool // some row has a release time, or is not Plain
+	Detailed        bool // some row has details
 	judged          bool // some row has a verdict
 	Rows            []Logged
 	Keys            []keys.Key  // one for each row, if RowKeys is set
@@ -65,6 +66,9 @@ type BatchSpace struct {
 	batches []LoggedBatch
 	rows    []Logged
 	keys    []keys.Key
+	details []entry.Details
+	// text is the command from its first details on, or empty.
+	text string
 	// Searched has what is known of the rows' keys before the command is applied, if anything.
 	Searched keys.Ahead
 }
@@ -79,6 +83,7 @@ func (s *BatchSpace) SearchAhead(store *keys.Store) {
 // Read gives the batches of a command, which are valid until the next call.
 func (s *BatchSpace) Read(r *wire.Reader, format formats.Format, home entry.Outpost) ([]LoggedBatch, error) {
 	s.batches, s.rows, s.keys = s.batches[:0], s.rows[:0], s.keys[:0]
+	s.details, s.text = s.details[:0], ""
 	for len(r.Rest) > 0 {
 		s.batches = append(s.batches, LoggedBatch{})
 		if err := s.batches[len(s.batches)-1].read(r, s, format, home); err != nil {
@@ -113,9 +118,10 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	b.text = start
 	for i := range b.Rows {
 		o := &b.Rows[i]
-		if o.read(r, home); o.Kind > format.LastKind() && (o.Kind < Capture || format < formats.V5) {
+		if o.read(r, space, format, home); o.Kind > format.LastKind() && (o.Kind < Capture || format < formats.V5) {
 			return formats.Unknown("a request of kind %d", o.Kind)
 		}
+		b.Detailed = b.Detailed || o.Details != nil
 		if b.NeedsV5 = b.NeedsV5 || o.Release != 0 || !o.Plain(); b.NeedsV5 && format < formats.V5 {
 			return formats.Unknown("a dated payment")
 		}
@@ -165,9 +171,12 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	return r.Err()
 }
 
-func (o *Logged) read(r *wire.Reader, home entry.Outpost) {
+func (o *Logged) read(r *wire.Reader, space *BatchSpace, format formats.Format, home entry.Outpost) {
 	*o = Logged{}
 	start := r.Rest
+	if len(start) > 0 && start[0]&^detailFlags == detailsTag && format >= formats.V7 {
+		o.Details = space.readDetails(r)
+	}
 	tag := r.Byte()
 	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag | releaseFlag))
 	if from := uint32(r.Below(entry.MaxAccountNumber + 1)); from != 0 {

@@ -26,8 +26,9 @@ type Proposal struct {
 	flagsAt int
 	allowed []int
 	// named lists the encoded rows that have a payee name.
-	named []namedPayee
-	masks []byte
+	named    []namedPayee
+	masks    []byte
+	detailed bool
 }
 
 // Prepare checks and encodes a batch, which needs no state, so that callers
@@ -111,7 +112,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	}
 	size := 32 + 32*valid
 	for i := range b.Requests {
-		size += len(b.Requests[i].Memo) + len(b.Requests[i].PayeeName)
+		size += len(b.Requests[i].Memo) + len(b.Requests[i].PayeeName) + detailsSize(b.Requests[i].Details)
 	}
 	buf := append(wire.Uint(make([]byte, 0, size), b.Token), flags)
 	if p.flagsAt = len(buf) - 1; b.Bank.ID != 0 {
@@ -122,7 +123,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	row := 0
 	for i := range b.Requests {
 		if r := &b.Requests[i]; p.Receipt.Answers[i].Outcome == 0 {
-			buf = r.AppendFields(buf)
+			buf, p.detailed = r.AppendFields(buf), p.detailed || !r.Details.None()
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
@@ -185,6 +186,9 @@ const (
 // AppendFields encodes all but the key. Keys are stored with a hash of these
 // bytes, so the encoding can never change.
 func (r *Request) AppendFields(dst []byte) []byte {
+	if !r.Details.None() {
+		dst = appendDetails(dst, r.Details)
+	}
 	tag := byte(r.Kind)
 	if r.Memo != "" {
 		tag |= memoFlag

@@ -249,10 +249,6 @@ func (r *Request) flaw(home entry.Outpost) Reason {
 	return 0
 }
 
-func (r *Request) takesDetails() bool {
-	return r.Kind == entry.Payment || r.Kind == entry.Hold || r.Kind == Capture || r.Kind == Refund
-}
-
 // ValidKey reports whether key is 1 to 64 printable ASCII characters.
 func ValidKey(key string) bool {
 	for i := range len(key) {
@@ -306,7 +302,7 @@ func (b *Batch) check() error {
 // Recorded reports whether the answer is a new one that its key will keep.
 func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
 
-// GuardedFields is the fingerprint of the fields that a request shares with its entry.
+// GuardedFields is the fingerprint of the fields that a request shares with its entry. Details are none of those.
 func (r *Request) GuardedFields() uint64 {
 	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Of: &anyEntry, ByPayee: r.ByPayee}
 	var buf [entry.MaxMemoBytes + 32]byte

@@ -38,7 +38,9 @@ const (
 // bounds are the lowest and the highest of some keys.
 type bounds struct{ low, high uint64 }
 
-func (b bounds) with(other bounds) bounds { return bounds{min(b.low, other.low), max(b.high, other.high)} }
+func (b bounds) with(other bounds) bounds {
+	return bounds{min(b.low, other.low), max(b.high, other.high)}
+}
 
 func (b bounds) meets(other bounds) bool { return b.low <= other.high && other.low <= b.high }
 

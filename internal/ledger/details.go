@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/detailing"
+)
+
+const detailsDir = "details"
+
+// detailsWork is what it costs to replay the saving of one entry's details, in units of one entry taken in.
+const detailsWork = 2
+
+func (l *Ledger) detailsNames() detailing.Names {
+	return detailing.Names{Home: l.Home, Closings: l.recovery.Closings, Drops: l.keys.Drops, Retired: l.Roster.Retired()}
+}
+
+func (l *Ledger) publishDetails() *detailing.View {
+	counts := make([]entry.Number, l.streams.View.Streams())
+	for s := range counts {
+		counts[s] = l.streams.View.Count(entry.Outpost(s))
+	}
+	st := l.recovery
+	return l.details.Publish(detailing.Standing{
+		Names: l.detailsNames(), Roster: l.Roster, Counts: counts, Now: l.order.Reading,
+		Sends: l.streams.CommonFormat >= Format7 && !st.Recovering() && st.Tail == nil,
+	})
+}
+
+// beginParcels gives the step's work on its parcels.
+func (l *Ledger) beginParcels(next *Step) func() detailing.Arrived {
+	at, outposts := l.details.At(l.detailsNames()), l.Outposts
+	return func() detailing.Arrived { return at.Unpack(next.Parcels, outposts) }
+}
+
+// installDetails needs the lock.
+func (l *Ledger) installDetails(in *arrival) {
+	l.details.NoteAwaited(in.Detailed)
+	l.details.Install(&in.parcels)
+	if l.work += detailsWork * in.parcels.Records; in.parcels.Refused > 0 {
+		l.log.Warn("parcels of details could not be read, and were dropped", "parcels", in.parcels.Refused)
+	}
+}
+
+// followReports tells a leaver's wind-up whether its details have all been delivered. It needs the lock.
+func (l *Ledger) followReports(next *Step) {
+	reported := next.Reported
+	if next.LastClosing != l.recovery.Closings.ID() {
+		reported = nil
+	}
+	l.clerk.Undelivered = l.Roster.Leaving.Has(l.Home) && !l.details.Delivered(l.detailsNames(), l.Roster, reported)
+}
+
+// keepUpWithDetails is keepUp for the pages of details.
+func (l *Ledger) keepUpWithDetails() error {
+	if !l.details.Log.Due() {
+		return nil
+	}
+	l.upkeep.details.wake()
+	return l.upkeep.details.catchUp(l.details.Log.Behind)
+}

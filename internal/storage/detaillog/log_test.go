@@ -1,0 +1,134 @@
+package detaillog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/pagelog"
+)
+
+const testFilePages = 50
+
+var ownSource, otherSource = Source{To: 1}, Source{Stream: 1, Incarnation: 1 << 63}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openLog(t *testing.T, fs vfs.FS, state []byte) *Log {
+	l := new(Log)
+	if state != nil {
+		r := &wire.Reader{Rest: state}
+		l.ReadState(r)
+		must(t, r.Close())
+	}
+	must(t, l.Open(fs, "/details", testFilePages))
+	return l
+}
+
+func recordOf(key uint64) Record { return randomRecord(rand.New(rand.NewPCG(key, 3)), key) }
+
+// fill adds own records with even keys, and another source's in runs that come in any order.
+func fill(t *testing.T, l *Log, runs []int) {
+	for _, run := range runs {
+		var records []Record
+		for key := uint64(100*run + 2); key <= uint64(100*run+100); key += 2 {
+			records = append(records, recordOf(key))
+		}
+		b := l.Begin()
+		b.Add(otherSource, records[:20])
+		b.Add(otherSource, records[20:])
+		last := uint64(0)
+		if s := l.bySource[ownSource]; s != nil {
+			last = s.shelves[0].tail.last
+		}
+		for key := last + 2; key <= last+100; key += 2 {
+			must(t, l.Add(ownSource, new(recordOf(key))))
+		}
+		if l.Commit(b); run%3 == 0 {
+			_, err := l.Maintain()
+			must(t, err)
+		}
+	}
+}
+
+func TestEveryRecordIsFoundAfterAPowerCut(t *testing.T) {
+	const runs = 160
+	order, fs := rand.New(rand.NewPCG(1, 1)).Perm(runs), vfs.NewCrashableMem()
+	l := openLog(t, fs, nil)
+	fill(t, l, order[:runs/2])
+	state, pages := l.AppendState(nil), l.Pages()
+	fill(t, l, order[runs/2:])
+	files, err := l.Sync(pages, testFilePages+1)
+	must(t, err)
+	if last := files[len(files)-1]; !files[0].Cold || files[1].Cold || int64(len(files)-1)*testFilePages+last.Size/pagelog.PageSize != pages {
+		t.Fatalf("the files of %d pages are %+v", pages, files)
+	}
+
+	again := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), state)
+	if fill(t, again, order[runs/2:]); again.Hash() != l.Hash() || len(again.bySource[ownSource].shelves[0].levels) < 2 {
+		t.Fatalf("the log has another hash after its restart, or too few pages: %d", again.Pages())
+	}
+	r := again.Reader()
+	defer r.Close()
+	for key := uint64(1); key <= 100*runs+2; key += 3 {
+		for _, source := range []Source{ownSource, otherSource} {
+			got, found, err := r.Find(source, key)
+			if must(t, err); found != (key%2 == 0 && key <= 100*runs) || found && got != recordOf(key) {
+				t.Fatalf("key %d of %v gave %+v", key, source, got)
+			}
+		}
+	}
+	var keys []uint64
+	must(t, r.Range(ownSource, 101, 15000, func(r *Record) bool { keys = append(keys, r.Key); return true }))
+	if !slices.IsSorted(keys) || len(keys) != 7450 {
+		t.Errorf("a range has %d keys, or they are out of order", len(keys))
+	}
+}
+
+// A backlog's parcels and live ones arrive in turns, and a search must still read one page of each level.
+func TestTwoFrontsKeepToTheirOwnShelves(t *testing.T) {
+	var order []int
+	for i := range 100 {
+		order = append(order, i, 1000+i)
+	}
+	l := openLog(t, vfs.NewMem(), nil)
+	fill(t, l, order)
+	for _, key := range []uint64{5000, 105000} {
+		r := l.Reader()
+		if _, found, err := r.Find(otherSource, key); err != nil || !found || len(r.cache) > 2 {
+			t.Errorf("key %d: found %v in %d pages: %v", key, found, len(r.cache), err)
+		}
+		r.Close()
+	}
+}
+
+func TestADamagedPageIsAnErrorAndNotAMissingRecord(t *testing.T) {
+	fs := vfs.NewMem()
+	l := openLog(t, fs, nil)
+	fill(t, l, []int{0, 1, 2, 3})
+	f, err := fs.OpenReadWrite("/details/000000", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.WriteAt([]byte("damage"), 100)
+	must(t, err)
+	if _, _, err := l.Reader().Find(ownSource, 2); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestSerialsMustRise(t *testing.T) {
+	l := openLog(t, vfs.NewMem(), nil)
+	must(t, l.Add(ownSource, new(recordOf(5))))
+	if l.Add(ownSource, new(recordOf(5))) == nil {
+		t.Error("a serial got details twice")
+	}
+}
