@@ -21,7 +21,7 @@ func (l *Ledger) publishDetails() *detailing.View {
 	}
 	st := l.recovery
 	return l.details.Publish(detailing.Standing{
-		Names: l.detailsNames(), Roster: l.Roster, Counts: counts, Now: l.order.Reading,
+		Names: l.detailsNames(), Roster: l.Roster, Counts: counts,
 		Sends: l.streams.CommonFormat >= Format7 && !st.Recovering() && st.Tail == nil,
 	})
 }
@@ -50,11 +50,10 @@ func (l *Ledger) followReports(next *Step) {
 	l.clerk.Undelivered = l.Roster.Leaving.Has(l.Home) && !l.details.Delivered(l.detailsNames(), l.Roster, reported)
 }
 
-// keepUpWithDetails is keepUp for the pages of details.
-func (l *Ledger) keepUpWithDetails() error {
-	if !l.details.Log.Due() {
-		return nil
+// keepUpWithDetails is keepUp for the log of details.
+func (l *Ledger) keepUpWithDetails(wake bool) error {
+	if wake && l.details.Log.Due() {
+		l.upkeep.details.wake()
 	}
-	l.upkeep.details.wake()
 	return l.upkeep.details.catchUp(l.details.Log.Behind)
 }

@@ -99,11 +99,11 @@ type Config struct {
 }
 
 // Loops are where background work runs.
-type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode loop.Loop }
+type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode, Details loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode"), rt.NewLoop("details")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.

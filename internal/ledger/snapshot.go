@@ -101,7 +101,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog := *l.batches.KeyLog
-	detailsPages, coldPages := l.details.Pages()
+	syncDetails := l.details.Log.Checkpoint(l.order.Reading)
 	l.mu.Unlock()
 
 	began := l.clock.now()
@@ -132,7 +132,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[5], err = keyLog.Sync(); err != nil {
 			return err
 		}
-		if files[6], err = l.details.Log.Sync(detailsPages, coldPages); err != nil {
+		if files[6], err = syncDetails(); err != nil {
 			return err
 		}
 		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir} {

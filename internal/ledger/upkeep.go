@@ -96,7 +96,7 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.streams, l.config.Loops.Streams, l.maintainStreams)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
 	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
-	start(&l.upkeep.details, l.config.Loops.Keys, l.details.Log.Maintain)
+	start(&l.upkeep.details, l.config.Loops.Details, l.details.Log.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
 }
 
@@ -112,11 +112,12 @@ func (l *Ledger) maintainStreams() (more bool, err error) {
 // those are many and a step soon follows. If the tasks are far behind, it slows the
 // apply loop down to their pace, which bounds memory.
 func (l *Ledger) keepUp(kind byte, size int) error {
-	if kind != formats.BatchesCommand || size >= worthWaking {
+	wake := kind != formats.BatchesCommand || size >= worthWaking
+	if wake {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
-	if err := l.keepUpWithDetails(); err != nil {
+	if err := l.keepUpWithDetails(wake); err != nil {
 		return err
 	}
 	if l.tokens.Due() {

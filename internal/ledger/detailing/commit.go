@@ -15,20 +15,20 @@ const mostRanges = 4096
 
 // Arrived is what a step's parcels come to.
 type Arrived struct {
-	batch   *detaillog.Batch
+	runs []detaillog.Run
+	// covered is nil unless it has changed.
 	covered coverage
 	// Records counts the details that are new, and Refused the parcels whose bodies were not valid.
 	Records, Refused int
 }
 
 // News reports whether the parcels covered any new numbers.
-func (a *Arrived) News() bool { return a.batch != nil }
+func (a *Arrived) News() bool { return a.covered != nil }
 
 // Unpack works out what some parcels add. It runs beside the apply loop, which must Install the result before the next call.
 // The first parcel that covers a number wins.
 func (m *Moment) Unpack(parcels []parcel.Parcel, outposts int) (a Arrived) {
 	var decoder detaillog.Decoder
-	var records []detaillog.Record
 	covered := m.covered
 	for _, p := range parcels {
 		incarnation, last := m.life(p.Stream, p.First)
@@ -41,27 +41,26 @@ func (m *Moment) Unpack(parcels []parcel.Parcel, outposts int) (a Arrived) {
 		if len(fresh) == 0 || len(has) > max(mostRanges, len(had)) && p.First > 1 {
 			continue
 		}
-		var valid bool
-		if records, valid = open(&decoder, records[:0], &p); !valid {
+		records, valid := open(&decoder, &p)
+		if !valid {
 			a.Refused++
 			continue
 		}
 		records = slices.DeleteFunc(records, func(r detaillog.Record) bool {
 			return !fresh.Covers(entry.Range{First: entry.Number(r.Key), Last: entry.Number(r.Key)})
 		})
-		if a.batch == nil {
-			a.batch = m.log.Begin()
+		if len(records) > 0 {
+			a.runs = append(a.runs, detaillog.NewRun(detaillog.Source{Stream: p.Stream, To: p.To, Incarnation: incarnation}, records))
 		}
-		a.batch.Add(detaillog.Source{Stream: p.Stream, To: p.To, Incarnation: incarnation}, records)
-		covered, a.Records = covered.with(p.Stream, incarnation, has), a.Records+len(records)
+		covered = covered.with(p.Stream, incarnation, has)
+		a.covered, a.Records = covered, a.Records+len(records)
 	}
-	a.covered = covered
 	return a
 }
 
 // open gives a parcel's records with their entries' numbers as keys, and reports whether they are in order, in its range and valid.
-func open(decoder *detaillog.Decoder, space []detaillog.Record, p *parcel.Parcel) ([]detaillog.Record, bool) {
-	records, err := decoder.Decode(space, p.Body)
+func open(decoder *detaillog.Decoder, p *parcel.Parcel) ([]detaillog.Record, bool) {
+	records, err := decoder.Decode(nil, p.Body)
 	var before uint64
 	for i := range records {
 		r := &records[i]
@@ -76,7 +75,9 @@ func open(decoder *detaillog.Decoder, space []detaillog.Record, p *parcel.Parcel
 // Install gives effect to what Unpack found. It needs the ledger's lock.
 func (s *State) Install(a *Arrived) {
 	if a.News() {
-		s.Log.Commit(a.batch)
+		for _, run := range a.runs {
+			s.Log.AddRun(run)
+		}
 		s.covered = a.covered
 		s.Waiters.Wake()
 	}

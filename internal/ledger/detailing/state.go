@@ -24,8 +24,6 @@ type State struct {
 	// After a rewind either may be higher than that, but never beyond the cut.
 	sent, awaited [entry.MaxOutposts]entry.Number
 	covered       coverage
-	// holds says from which pages on the details of open holds may lie, oldest first.
-	holds []holdMark
 
 	// Waiters is not replicated.
 	Waiters Waiters
@@ -61,15 +59,6 @@ func (c coverage) with(s entry.Outpost, of entry.Incarnation, numbers spans.Set)
 	return append(c, covered{s, of, numbers})
 }
 
-// holdMark says that holds which end by until have their details in page from or later.
-type holdMark struct {
-	from  int64
-	until entry.Time
-}
-
-// markPages is how far apart holdMarks are at least. It trades their number against the pages that stay local for no need.
-const markPages = detaillog.DefaultFilePages
-
 // ownSource names the home's records for one outpost's accounts.
 func ownSource(home, to entry.Outpost) detaillog.Source {
 	return detaillog.Source{Stream: home, To: to}
@@ -94,18 +83,9 @@ func (s *State) Record(serial uint64, e *entry.Entry, d *entry.Details) error {
 		r.Check = checkOf(e)
 	}
 	if e.Kind == entry.Hold {
-		s.markHold(e.Extras.Fields().Until)
+		s.Log.KeepLocal(e.AcceptedAt, e.Extras.Fields().Until) // its capture may read them
 	}
 	return s.Log.Add(ownSource(home, to), &r)
-}
-
-func (s *State) markHold(until entry.Time) {
-	last, pages := len(s.holds)-1, s.Log.Pages()
-	if last >= 0 && (pages < s.holds[last].from+markPages || until <= s.holds[last].until) {
-		s.holds[last].until = max(s.holds[last].until, until)
-	} else {
-		s.holds = append(s.holds, holdMark{pages, until})
-	}
 }
 
 // NoteSent follows own entry n, which has details or had them before a restore.
@@ -120,14 +100,6 @@ func (s *State) NoteAwaited(last []entry.Number) {
 	for stream, n := range last {
 		s.awaited[stream] = max(s.awaited[stream], n)
 	}
-}
-
-// Pages counts the log's full pages, and those of them that no command will read again.
-func (s *State) Pages() (all, cold int64) {
-	if all = s.Log.Pages(); len(s.holds) > 0 {
-		return all, s.holds[0].from
-	}
-	return all, all
 }
 
 // Apply implements part.State.
@@ -154,17 +126,13 @@ func (s *State) appendSmall(dst []byte) []byte {
 	for _, c := range s.covered {
 		dst = c.numbers.Append(wire.Uint(wire.Uint(dst, c.stream), c.incarnation))
 	}
-	dst = wire.Uint(dst, len(s.holds))
-	for _, m := range s.holds {
-		dst = wire.Int(wire.Int(dst, m.from), m.until)
-	}
 	return dst
 }
 
 // Freeze implements part.Large.
 func (s *State) Freeze() func() []byte {
-	data := s.Log.AppendState(s.appendSmall(nil))
-	return func() []byte { return data }
+	small, appendLog := s.appendSmall(nil), s.Log.Freeze()
+	return func() []byte { return appendLog(slices.Clip(small)) }
 }
 
 // Load implements part.Large.
@@ -176,9 +144,6 @@ func (s *State) Load(data []byte) error {
 	for range r.Count() {
 		s.covered = append(s.covered, covered{entry.Outpost(r.Below(entry.MaxOutposts)), entry.Incarnation(r.Uint()), spans.Read(r)})
 	}
-	for range r.Count() {
-		s.holds = append(s.holds, holdMark{r.Int(), entry.Time(r.Int())})
-	}
-	s.Log.ReadState(r)
+	s.Log.Load(r)
 	return r.Close()
 }

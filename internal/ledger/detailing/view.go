@@ -24,14 +24,12 @@ type Standing struct {
 	Roster *roster.Roster
 	// Counts is how many entries of each stream are held.
 	Counts []entry.Number
-	Now    entry.Time
 	// Sends says that every outpost reads parcels, and that the own entries all have their serials: the outpost isn't recovering, and has no tail.
 	Sends bool
 }
 
-// Publish forgets what rewinds and the clock have made void, and gives a view. Only the apply loop may call it.
+// Publish forgets what rewinds have made void, and gives a view. Only the apply loop may call it.
 func (s *State) Publish(at Standing) *View {
-	s.holds = slices.DeleteFunc(s.holds, func(m holdMark) bool { return m.until <= at.Now })
 	v := &View{moment: s.At(at.Names)}
 	for i, count := range at.Counts {
 		other := entry.Outpost(i)

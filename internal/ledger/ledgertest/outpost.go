@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -57,6 +58,7 @@ type Outpost struct {
 	Keys         int
 	Founded      ledger.Format
 	Memory       *memory.Budget // from the next start
+	Watches      *watch.Index   // likewise
 	joined       []roster.Member
 }
 
@@ -92,7 +94,7 @@ func (o *Outpost) Start() {
 	}
 	o.process = o.Sim.NewProcess()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded, Joined: o.joined,
+		FS: o.FS, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.Self, Genesis: GenesisTime, Openings: network.Listed(openings), Founded: o.Founded, Joined: o.joined, Watches: o.Watches,
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			Memory: o.Memory, SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},

@@ -57,6 +57,10 @@ func detailsSize(d *entry.Details) int {
 	return 5 + len(d.UETR) + len(d.EndToEndID) + len(d.Remittance)
 }
 
+func beginsWithDetails(fields []byte) bool {
+	return len(fields) > 0 && fields[0]&^detailFlags == detailsTag && fields[0] != detailsTag
+}
+
 // readDetails reads what appendDetails wrote. The texts are parts of one copy of the command, which spares each an allocation.
 func (s *BatchSpace) readDetails(r *wire.Reader) *entry.Details {
 	if s.text == "" {

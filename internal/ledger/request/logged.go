@@ -174,7 +174,7 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 func (o *Logged) read(r *wire.Reader, space *BatchSpace, format formats.Format, home entry.Outpost) {
 	*o = Logged{}
 	start := r.Rest
-	if len(start) > 0 && start[0]&^detailFlags == detailsTag && format >= formats.V7 {
+	if beginsWithDetails(start) && format >= formats.V7 {
 		o.Details = space.readDetails(r)
 	}
 	tag := r.Byte()

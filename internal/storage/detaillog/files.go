@@ -10,15 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-const (
-	// DefaultFilePages makes files of 64 MiB, so that ten years of a busy outpost take tens of thousands. It is part of the format.
-	DefaultFilePages = 1 << 14
-	// mostUnwritten is 4 MiB of pages, or a tenth of a second of batches at full speed.
-	mostUnwritten = 1 << 10
-)
+// defaultFilePages makes files of 64 MiB, so that ten years of a busy outpost take tens of thousands. It is part of the format.
+const defaultFilePages = 1 << 14
 
 // folder has the log's files. All but the last are full, and never change again.
 type folder struct {
@@ -38,7 +35,7 @@ func (f *folder) path(page int64) string { return f.fs.PathJoin(f.dir, fileName(
 // Open makes the log use a folder, and discards what that has from later than the log's state. filePages may be 0, except in tests.
 func (l *Log) Open(fs vfs.FS, dir string, filePages int64) error {
 	f := &l.files
-	f.fs, f.dir, f.filePages = fs, dir, cmp.Or(filePages, DefaultFilePages)
+	f.fs, f.dir, f.filePages = fs, dir, cmp.Or(filePages, defaultFilePages)
 	if err := disk.MakeDir(fs, dir); err != nil {
 		return err
 	}
@@ -47,18 +44,18 @@ func (l *Log) Open(fs vfs.FS, dir string, filePages int64) error {
 		return err
 	}
 	for _, name := range names {
-		if index, err := strconv.ParseInt(name, 10, 64); err == nil && index*f.filePages >= l.pages {
+		if index, err := strconv.ParseInt(name, 10, 64); err == nil && index*f.filePages >= l.book.pages {
 			if err := fs.Remove(fs.PathJoin(dir, name)); err != nil {
 				return err
 			}
 		}
 	}
-	if l.pages%f.filePages == 0 {
+	if l.book.pages%f.filePages == 0 {
 		return nil
 	}
 	r := l.Reader()
 	defer r.Close()
-	_, err = r.read(l.pages - 1)
+	_, err = r.read(l.book.pages - 1)
 	return err
 }
 
@@ -95,19 +92,15 @@ func (f *folder) put(page int64, data []byte) (err error) {
 	return errors.Join(f.open.SyncData(), f.close())
 }
 
-// Due reports whether Maintain has work, and Behind whether so much that the caller should wait for it.
-func (l *Log) Due() bool { return l.waiting() > 0 }
+// Due reports whether records have been added since the log was last maintained.
+func (l *Log) Due() bool { return l.unmaintained() > 0 }
 
-// Behind is described with Due.
-func (l *Log) Behind() bool { return l.waiting() > mostUnwritten }
+// Behind reports whether so many have, that the loop should wait for Maintain.
+func (l *Log) Behind() bool { return l.unmaintained() > mostQueued }
 
-func (l *Log) waiting() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.unwritten)
-}
+func (l *Log) unmaintained() int64 { return l.added.Load() - l.maintained.Load() }
 
-// Maintain writes the full pages that are only in memory. Any loop may call it.
+// Maintain codes the records that are queued, and writes the pages that are full. Any loop may call it.
 func (l *Log) Maintain() (more bool, _ error) {
 	l.files.mu.Lock()
 	defer l.files.mu.Unlock()
@@ -116,8 +109,9 @@ func (l *Log) Maintain() (more bool, _ error) {
 
 // write needs the folder's lock.
 func (l *Log) write() error {
-	l.mu.Lock()
-	first, pages := l.pages-int64(len(l.unwritten)), l.unwritten
+	added := l.added.Load()
+	b := l.lock()
+	first, pages := b.pages-int64(len(b.unwritten)), b.unwritten
 	l.mu.Unlock()
 	for i, page := range pages {
 		if err := l.files.put(first+int64(i), page); err != nil {
@@ -126,26 +120,29 @@ func (l *Log) write() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	clear(l.unwritten[:len(pages)])
-	l.unwritten = l.unwritten[len(pages):]
+	clear(b.unwritten[:len(pages)])
+	b.unwritten = b.unwritten[len(pages):]
+	l.maintained.Store(added)
 	return nil
 }
 
-// Sync makes the first pages durable, and lists their files. Those that are full and end by coldPages are marked as cold.
-func (l *Log) Sync(pages, coldPages int64) (files []disk.File, _ error) {
-	f := &l.files
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if err := l.write(); err != nil {
-		return nil, err
+// Checkpoint captures the full pages at some time. The result makes them durable and lists their files, beside later changes.
+func (l *Log) Checkpoint(now entry.Time) (sync func() ([]disk.File, error)) {
+	var pages, cold int64
+	l.enqueue(0, change{do: func(b *book) { pages, cold = b.pages, b.coldPages(now) }})
+	return func() (files []disk.File, _ error) {
+		f := &l.files
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if err := l.write(); err != nil {
+			return nil, err
+		}
+		for first := int64(0); first < pages; first += f.filePages {
+			files = append(files, disk.File{Name: fileName(first / f.filePages), Size: min(pages-first, f.filePages) * pagelog.PageSize, Cold: first+f.filePages <= cold})
+		}
+		if f.open.File == nil {
+			return files, nil
+		}
+		return files, f.open.SyncData()
 	}
-	for first := int64(0); first < pages; first += f.filePages {
-		files = append(files, disk.File{
-			Name: fileName(first / f.filePages), Size: min(pages-first, f.filePages) * pagelog.PageSize, Cold: first+f.filePages <= min(pages, coldPages),
-		})
-	}
-	if f.open.File == nil {
-		return files, nil
-	}
-	return files, f.open.SyncData()
 }

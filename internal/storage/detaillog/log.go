@@ -3,216 +3,172 @@ package detaillog
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-// Log is the log. The zero value is empty, and must be opened before it is read or maintained. The same calls
-// of Add and Commit give the same pages on every replica. One loop at a time may change it, and any may read it.
+// mostQueued is the records from which the loop that adds them should wait. A reader codes them first, which takes it about 10 ms.
+const mostQueued = 1 << 15
+
+// Log is the log. The zero value is empty, and must be opened before it is read or maintained.
+//
+// One loop adds to it, and only queues the records. Maintain codes and writes them, and a reader codes any
+// that are left. That keeps their order, so the same calls give the same pages on every replica.
 type Log struct {
-	mu sync.Mutex
-	// sources is in the order of their first records.
-	sources  []*shelved
-	bySource map[Source]*shelved
-	// pages counts the full pages, and sum stands for them. The last of them may still be unwritten.
-	pages     int64
-	sum       uint64
-	unwritten [][]byte
+	// hash stands for all that has been added, and last has each rising source's latest key. They belong to the loop that adds.
+	hash uint64
+	last map[Source]*uint64
 
-	files   folder
-	scratch []byte
+	// added counts the records since the log was opened, and maintained those of them that Maintain has dealt with.
+	added, maintained atomic.Int64
+
+	// queueMu guards queue. mu comes first.
+	queueMu sync.Mutex
+	queue   []change
+
+	// mu guards book and spare, which is the queue's other half.
+	mu    sync.Mutex
+	book  book
+	spare []change
+
+	files folder
 }
 
-// find gives a source's shelves, and adds the source if it is new. It needs the lock.
-func (l *Log) find(source Source) *shelved {
-	s := l.bySource[source]
-	if s == nil {
-		if l.bySource == nil {
-			l.bySource = map[Source]*shelved{}
-		}
-		s = &shelved{Source: source}
-		l.sources, l.bySource[source] = append(l.sources, s), s
-	}
-	return s
+// change is one record, or else something that do does.
+type change struct {
+	source Source
+	record Record
+	do     func(*book)
 }
 
-// Add appends a record of a source whose keys rise. No Batch may have records of that source. Add never waits for the disk.
-func (l *Log) Add(source Source, r *Record) error {
+func (l *Log) enqueue(records int, c change) {
+	l.queueMu.Lock()
+	l.queue = append(l.queue, c)
+	l.queueMu.Unlock()
+	l.added.Add(int64(records))
+}
+
+// lock locks the book, with all that has been added so far.
+func (l *Log) lock() *book {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	s := l.find(source)
-	if s.shelves == nil {
-		s.shelves = []shelf{{tail: new(tail)}}
-	} else if last := s.shelves[0].tail.last; r.Key <= last {
-		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, last)
-	}
-	if full := s.shelves[0].tail.add(r); full.body != nil {
-		l.place(source, &s.shelves[0], full)
-	}
-	return nil
-}
-
-// place appends a page of records, and the pages of pointers that it fills. It needs the lock.
-func (l *Log) place(source Source, s *shelf, full leaf) {
-	for level, body, under := 0, full.body, full.bounds; ; level++ {
-		page := binary.LittleEndian.AppendUint64(make([]byte, 0, pagelog.Capacity), l.sum)
-		page = append(source.append(append(page, byte(level))), body...)
-		if level == len(s.levels) {
-			s.levels = append(s.levels, nil)
-		}
-		s.levels[level] = append(s.levels[level], pointer{l.pages, under})
-		l.pages, l.sum, l.unwritten = l.pages+1, xxh3.Hash(page), append(l.unwritten, page)
-		if len(s.levels[level]) < fanOut {
-			return
-		}
-		for _, p := range s.levels[level] {
-			under = under.with(p.bounds)
-		}
-		body, s.levels[level] = appendPointers(nil, s.levels[level]), nil
-	}
-}
-
-// Batch codes records away from the loop that changes the log, so that Commit has little to do. Its keys may come in any order.
-// A log has at most one Batch at a time.
-type Batch struct {
-	log     *Log
-	sources []*batched
-}
-
-type batched struct {
-	Source
-	tails []*tail
-	// leaves is by tail, and so is changed, which says that the tail is the batch's own copy.
-	leaves  [mostShelves][]leaf
-	changed [mostShelves]bool
-}
-
-// Begin starts a batch.
-func (l *Log) Begin() *Batch { return &Batch{log: l} }
-
-// Add appends records whose keys rise.
-func (b *Batch) Add(source Source, records []Record) {
-	if len(records) == 0 {
-		return
-	}
-	s := b.find(source)
-	i := tailFor(s.tails, records[0].Key)
-	if i == len(s.tails) {
-		s.tails = append(s.tails, new(tail))
-	} else if was := s.tails[i]; !s.changed[i] {
-		s.tails[i] = &tail{Encoder: was.clone(), bounds: was.bounds}
-	}
-	s.changed[i] = true
-	for j := range records {
-		if full := s.tails[i].add(&records[j]); full.body != nil {
-			s.leaves[i] = append(s.leaves[i], full)
+	l.queueMu.Lock()
+	queue := l.queue
+	l.queue = l.spare
+	l.queueMu.Unlock()
+	for i := range queue {
+		if c := &queue[i]; c.do != nil {
+			c.do(&l.book)
+		} else {
+			l.book.add(l.book.find(c.source), 0, &c.record)
 		}
 	}
+	clear(queue)
+	l.spare = queue[:0]
+	return &l.book
 }
 
-func (b *Batch) find(source Source) *batched {
-	if i := slices.IndexFunc(b.sources, func(s *batched) bool { return s.Source == source }); i >= 0 {
-		return b.sources[i]
-	}
-	s := &batched{Source: source}
-	b.sources = append(b.sources, s)
-	b.log.mu.Lock()
-	defer b.log.mu.Unlock()
-	if held := b.log.bySource[source]; held != nil {
-		for _, sh := range held.shelves {
-			s.tails = append(s.tails, sh.tail)
-		}
-	}
-	return s
-}
-
-// Commit appends a batch's records.
-func (l *Log) Commit(b *Batch) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, from := range b.sources {
-		s := l.find(from.Source)
-		for i, t := range from.tails {
-			if i == len(s.shelves) {
-				s.shelves = append(s.shelves, shelf{})
-			}
-			s.shelves[i].tail = t
-			for _, full := range from.leaves[i] {
-				l.place(s.Source, &s.shelves[i], full)
-			}
-		}
-	}
-}
-
-// Pages counts the full pages.
-func (l *Log) Pages() int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.pages
-}
-
-// Hash stands for all the records. It is 0 only if there are none.
-func (l *Log) Hash() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.sources) == 0 {
-		return 0
-	}
-	hash := l.sum
-	for _, s := range l.sources {
-		for _, sh := range s.shelves {
-			if sh.tail.hash == 0 {
-				l.scratch = sh.tail.AppendTo(s.append(l.scratch[:0]))
-				sh.tail.hash = xxh3.Hash(l.scratch)
-			}
-			l.scratch = binary.LittleEndian.AppendUint64(l.scratch[:0], sh.tail.hash)
-			hash = xxh3.HashSeed(l.scratch, hash)
-		}
+// hashRecord extends a hash.
+func hashRecord(hash uint64, source Source, r *Record) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	high, low := binary.LittleEndian.Uint64(r.UETR[:]), binary.LittleEndian.Uint64(r.UETR[8:])
+	small := uint64(r.Check)<<16 | uint64(source.Stream)<<8 | uint64(source.To)
+	for _, word := range [...]uint64{r.Key, small, uint64(source.Incarnation), high, low, xxh3.HashString(r.EndToEndID), xxh3.HashString(r.Remittance)} {
+		hash = bits.RotateLeft64(hash^word, 29) * odd
 	}
 	return max(hash, 1)
 }
 
-// AppendState appends all that is not in the full pages, for a snapshot. That must list the files that Sync gives.
-func (l *Log) AppendState(dst []byte) []byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	dst = wire.Uint(wire.Uint(wire.Uint(dst, uint64(l.pages)), l.sum), len(l.sources))
-	for _, s := range l.sources {
-		dst = wire.Uint(s.append(dst), len(s.shelves))
-		for _, sh := range s.freeze() {
-			dst = wire.Uint(wire.Bytes(dst, sh.tail), len(sh.levels))
-			for _, pointers := range sh.levels {
-				dst = appendPointers(dst, pointers)
-			}
-		}
+// Add appends a record of a source whose keys rise. No Run may be of that source. The record's texts are kept for a moment.
+func (l *Log) Add(source Source, r *Record) error {
+	last := l.lastOf(source)
+	if r.Key <= *last {
+		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, *last)
 	}
-	return dst
+	*last, l.hash = r.Key, hashRecord(l.hash, source, r)
+	l.enqueue(1, change{source: source, record: *r})
+	return nil
 }
 
-// ReadState reads what AppendState wrote into an empty log, which is not open yet.
-func (l *Log) ReadState(r *wire.Reader) {
-	l.pages, l.sum = int64(r.Below(1<<50)), r.Uint()
-	var d Decoder
-	for range r.Count() {
-		s := l.find(readSource(r))
-		for range r.Below(mostShelves + 1) {
-			sh := shelf{tail: new(tail)}
-			records, err := d.Decode(nil, r.Bytes())
-			for i := range records {
-				sh.tail.add(&records[i])
-			}
-			if err != nil || sh.tail.Len() != len(records) {
-				r.Fail()
-			}
-			for range r.Below(mostLevels) {
-				sh.levels = append(sh.levels, readPointers(r, l.pages))
-			}
-			s.shelves = append(s.shelves, sh)
+func (l *Log) lastOf(source Source) *uint64 {
+	last := l.last[source]
+	if last == nil {
+		if l.last == nil {
+			l.last = map[Source]*uint64{}
+		}
+		last = new(uint64)
+		l.last[source] = last
+	}
+	return last
+}
+
+// Run is some records of one source, whose keys rise. A source's runs may come in any order.
+type Run struct {
+	source  Source
+	records []Record
+	hash    uint64
+}
+
+// NewRun takes the records over. There must be some. Any loop may call it.
+func NewRun(source Source, records []Record) Run {
+	run := Run{source: source, records: records}
+	for i := range records {
+		run.hash = hashRecord(run.hash, source, &records[i])
+	}
+	return run
+}
+
+// AddRun appends a run.
+func (l *Log) AddRun(run Run) {
+	l.hash = hashRecord(l.hash, run.source, &Record{Key: run.hash})
+	l.enqueue(len(run.records), change{do: func(b *book) {
+		s := b.find(run.source)
+		shelf := s.shelfFor(run.records[0].Key)
+		for i := range run.records {
+			b.add(s, shelf, &run.records[i])
+		}
+	}})
+}
+
+// KeepLocal says that the apply loop may read the records that follow until some time, so their files are not cold before then.
+func (l *Log) KeepLocal(now, until entry.Time) {
+	l.enqueue(0, change{do: func(b *book) { b.keepLocal(now, until, l.files.filePages) }})
+}
+
+// Hash stands for all the records. It is 0 only if there are none.
+func (l *Log) Hash() uint64 { return l.hash }
+
+// Pages counts the full pages.
+func (l *Log) Pages() int64 {
+	b := l.lock()
+	defer l.mu.Unlock()
+	return b.pages
+}
+
+// Freeze captures all that is not in the full pages, for a snapshot. The result appends that, and runs beside later changes.
+// The snapshot must list the files of a Checkpoint that was taken along with it.
+func (l *Log) Freeze() func(dst []byte) []byte {
+	state := wire.Uint(nil, l.hash)
+	l.enqueue(0, change{do: func(b *book) { state = b.append(state) }})
+	return func(dst []byte) []byte {
+		l.lock()
+		defer l.mu.Unlock()
+		return append(dst, state...)
+	}
+}
+
+// Load reads what Freeze wrote into an empty log, which is not open yet.
+func (l *Log) Load(r *wire.Reader) {
+	l.hash = r.Uint()
+	l.book.read(r)
+	for _, s := range l.book.sources {
+		for _, sh := range s.shelves {
+			*l.lastOf(s.Source) = sh.last
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-const testFilePages = 50
+const testFilePages = 20
 
 var ownSource, otherSource = Source{To: 1}, Source{Stream: 1, Incarnation: 1 << 63}
 
@@ -28,7 +28,7 @@ func openLog(t *testing.T, fs vfs.FS, state []byte) *Log {
 	l := new(Log)
 	if state != nil {
 		r := &wire.Reader{Rest: state}
-		l.ReadState(r)
+		l.Load(r)
 		must(t, r.Close())
 	}
 	must(t, l.Open(fs, "/details", testFilePages))
@@ -44,17 +44,13 @@ func fill(t *testing.T, l *Log, runs []int) {
 		for key := uint64(100*run + 2); key <= uint64(100*run+100); key += 2 {
 			records = append(records, recordOf(key))
 		}
-		b := l.Begin()
-		b.Add(otherSource, records[:20])
-		b.Add(otherSource, records[20:])
-		last := uint64(0)
-		if s := l.bySource[ownSource]; s != nil {
-			last = s.shelves[0].tail.last
-		}
+		l.AddRun(NewRun(otherSource, records[:20]))
+		l.AddRun(NewRun(otherSource, records[20:]))
+		last := *l.lastOf(ownSource)
 		for key := last + 2; key <= last+100; key += 2 {
 			must(t, l.Add(ownSource, new(recordOf(key))))
 		}
-		if l.Commit(b); run%3 == 0 {
+		if run%3 == 0 {
 			_, err := l.Maintain()
 			must(t, err)
 		}
@@ -65,22 +61,27 @@ func TestEveryRecordIsFoundAfterAPowerCut(t *testing.T) {
 	const runs = 160
 	order, fs := rand.New(rand.NewPCG(1, 1)).Perm(runs), vfs.NewCrashableMem()
 	l := openLog(t, fs, nil)
-	fill(t, l, order[:runs/2])
-	state, pages := l.AppendState(nil), l.Pages()
+	fill(t, l, order[:20])
+	l.KeepLocal(1, 5)
+	fill(t, l, order[20:30])
+	l.KeepLocal(2, 10)
+	local := l.Pages()
+	fill(t, l, order[30:runs/2])
+	state, sync, pages := l.Freeze(), l.Checkpoint(7), l.Pages()
 	fill(t, l, order[runs/2:])
-	files, err := l.Sync(pages, testFilePages+1)
+	files, err := sync()
 	must(t, err)
-	if last := files[len(files)-1]; !files[0].Cold || files[1].Cold || int64(len(files)-1)*testFilePages+last.Size/pagelog.PageSize != pages {
+	if last := files[len(files)-1]; !files[local/testFilePages-1].Cold || files[local/testFilePages].Cold || int64(len(files)-1)*testFilePages+last.Size/pagelog.PageSize != pages {
 		t.Fatalf("the files of %d pages are %+v", pages, files)
 	}
 
-	again := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), state)
-	if fill(t, again, order[runs/2:]); again.Hash() != l.Hash() || len(again.bySource[ownSource].shelves[0].levels) < 2 {
+	again := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), state(nil))
+	if fill(t, again, order[runs/2:]); again.Hash() != l.Hash() || again.Pages() != l.Pages() || again.book.sum != l.book.sum || len(again.book.bySource[ownSource].shelves[0].levels) < 2 {
 		t.Fatalf("the log has another hash after its restart, or too few pages: %d", again.Pages())
 	}
 	r := again.Reader()
 	defer r.Close()
-	for key := uint64(1); key <= 100*runs+2; key += 3 {
+	for key := uint64(1); key <= 100*runs+20; key += 13 {
 		for _, source := range []Source{ownSource, otherSource} {
 			got, found, err := r.Find(source, key)
 			if must(t, err); found != (key%2 == 0 && key <= 100*runs) || found && got != recordOf(key) {
@@ -99,7 +100,7 @@ func TestEveryRecordIsFoundAfterAPowerCut(t *testing.T) {
 func TestTwoFrontsKeepToTheirOwnShelves(t *testing.T) {
 	var order []int
 	for i := range 100 {
-		order = append(order, i, 1000+i)
+		order = append(order, 1000+i, i)
 	}
 	l := openLog(t, vfs.NewMem(), nil)
 	fill(t, l, order)
@@ -120,7 +121,7 @@ func TestADamagedPageIsAnErrorAndNotAMissingRecord(t *testing.T) {
 	must(t, err)
 	_, err = f.WriteAt([]byte("damage"), 100)
 	must(t, err)
-	if _, _, err := l.Reader().Find(ownSource, 2); !errors.Is(err, disk.ErrCorrupt) {
+	if _, _, err := l.Reader().Find(otherSource, 2); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("got %v", err)
 	}
 }

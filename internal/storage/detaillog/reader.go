@@ -3,6 +3,7 @@ package detaillog
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,8 +25,11 @@ type Reader struct {
 	file pagelog.Log
 }
 
+// readShelf is a shelf at one time.
 type readShelf struct {
-	frozenShelf
+	levels [][]pointer
+	tail   []byte
+	bounds
 	records []Record // the tail's, once they are needed
 }
 
@@ -55,11 +59,11 @@ func (r *Reader) shelves(source Source) []readShelf {
 	if known {
 		return shelves
 	}
-	r.log.mu.Lock()
+	b := r.log.lock()
 	defer r.log.mu.Unlock()
-	if s := r.log.bySource[source]; s != nil {
-		for _, frozen := range s.freeze() {
-			shelves = append(shelves, readShelf{frozenShelf: frozen})
+	if s := b.bySource[source]; s != nil {
+		for _, sh := range s.shelves {
+			shelves = append(shelves, readShelf{levels: slices.Clone(sh.levels), tail: sh.tail.AppendTo(nil), bounds: sh.bounds})
 		}
 	}
 	if r.sources == nil {
@@ -160,9 +164,9 @@ func (r *Reader) Page(number int64) (*Page, error) {
 func (r *Reader) read(number int64) (data []byte, err error) {
 	l := r.log
 	l.mu.Lock()
-	pages, written := l.pages, l.pages-int64(len(l.unwritten))
+	pages, written := l.book.pages, l.book.pages-int64(len(l.book.unwritten))
 	if written <= number && number < pages {
-		data = l.unwritten[number-written]
+		data = l.book.unwritten[number-written]
 	}
 	l.mu.Unlock()
 	if number < 0 || number >= pages {
@@ -186,13 +190,13 @@ func (r *Reader) read(number int64) (data []byte, err error) {
 // Tails gives the records that are in no full page, as pages, and the count of the full pages at the same time.
 func (r *Reader) Tails() (tails []Page, pages int64, err error) {
 	var bodies [][]byte
-	r.log.mu.Lock()
-	for _, s := range r.log.sources {
+	b := r.log.lock()
+	for _, s := range b.sources {
 		for _, sh := range s.shelves {
 			tails, bodies = append(tails, Page{Source: s.Source}), append(bodies, sh.tail.AppendTo(nil))
 		}
 	}
-	pages = r.log.pages
+	pages = b.pages
 	r.log.mu.Unlock()
 	for i := 0; i < len(tails) && err == nil; i++ {
 		tails[i].Records, err = r.decoder.Decode(nil, bodies[i])

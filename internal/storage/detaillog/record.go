@@ -112,13 +112,6 @@ func (e *Encoder) Reset() {
 	e.count, e.gaps, e.checked = 0, gaps{}, false
 }
 
-// clone gives an encoder that shares no memory with e.
-func (e *Encoder) clone() Encoder {
-	c := Encoder{count: e.count, gaps: e.gaps, checked: e.checked, id: e.id.clone(), text: e.text.clone()}
-	c.out.PutAll(&e.out)
-	return c
-}
-
 // Decoder reads what an Encoder wrote. The zero value is ready, and can be used many times.
 type Decoder struct {
 	in       entropy.Reader

@@ -165,13 +165,16 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkRecords(b *testing.B) {
 	for _, c := range bankTexts {
 		records := bankRecords(1<<14, c.text)
-		var t tail
+		var e Encoder
 		var page []byte
 		b.Run("add/"+c.name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				if full := t.add(&records[i%len(records)]); full.body != nil {
-					page = full.body
+				r := &records[i%len(records)]
+				if !e.Fits(r, bodyBytes) {
+					page = e.AppendTo(page[:0])
+					e.Reset()
 				}
+				e.Add(r)
 			}
 		})
 		b.Run("decode a page/"+c.name, func(b *testing.B) {

@@ -1,8 +1,6 @@
 package detaillog
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/pagelog"
@@ -73,47 +71,35 @@ func readPointers(r *wire.Reader, end int64) []pointer {
 type shelf struct {
 	// levels has the pointers that are in no page yet, from the lowest level. Each list is only ever appended to or replaced.
 	levels [][]pointer
-	tail   *tail
-}
-
-// tail is a shelf's next page so far.
-type tail struct {
-	Encoder
+	// tail is the next page so far, and bounds are its keys'. It is never empty. last is the latest key.
+	tail Encoder
 	bounds
-	// last is the shelf's latest key.
 	last uint64
-	// hash is that of the records, or 0 if they have changed since it was taken.
-	hash uint64
 }
 
-// leaf is a full page of records that has no place yet.
-type leaf struct {
-	body []byte
-	bounds
-}
-
-// add appends a record. If that begins a page, it gives the one before.
-func (t *tail) add(r *Record) (full leaf) {
-	if !t.Fits(r, bodyBytes) {
-		full = leaf{t.AppendTo(make([]byte, 0, bodyBytes)), t.bounds}
-		t.Reset()
+func (s *shelf) add(r *Record) {
+	key := bounds{r.Key, r.Key}
+	if s.tail.Len() == 0 {
+		s.bounds = key
 	}
-	if t.Len() == 0 {
-		t.bounds = bounds{r.Key, r.Key}
-	}
-	t.Add(r)
-	t.bounds, t.last, t.hash = t.with(bounds{r.Key, r.Key}), r.Key, 0
-	return full
+	s.tail.Add(r)
+	s.bounds, s.last = s.with(key), r.Key
 }
 
-// tailFor chooses the tail, perhaps a new one, on which keys from first on belong: the one that ends closest before them.
-func tailFor(tails []*tail, first uint64) int {
-	best, lowest := len(tails), 0
-	for i, t := range tails {
-		if t.last < first && (best == len(tails) || t.last > tails[best].last) {
+// shelved is all that the log has of one source.
+type shelved struct {
+	Source
+	shelves []*shelf
+}
+
+// shelfFor chooses the shelf, perhaps the next one, on which keys from first on belong: the one that ends closest before them.
+func (s *shelved) shelfFor(first uint64) int {
+	best, lowest := len(s.shelves), 0
+	for i, sh := range s.shelves {
+		if sh.last < first && (best == len(s.shelves) || sh.last > s.shelves[best].last) {
 			best = i
 		}
-		if t.last < tails[lowest].last {
+		if sh.last < s.shelves[lowest].last {
 			lowest = i
 		}
 	}
@@ -121,25 +107,4 @@ func tailFor(tails []*tail, first uint64) int {
 		return lowest
 	}
 	return best
-}
-
-// shelved is all that the log has of one source.
-type shelved struct {
-	Source
-	shelves []shelf
-}
-
-// frozenShelf is a shelf at one time.
-type frozenShelf struct {
-	levels [][]pointer
-	tail   []byte
-	bounds
-}
-
-func (s *shelved) freeze() []frozenShelf {
-	frozen := make([]frozenShelf, len(s.shelves))
-	for i, sh := range s.shelves {
-		frozen[i] = frozenShelf{slices.Clone(sh.levels), sh.tail.AppendTo(nil), sh.tail.bounds}
-	}
-	return frozen
 }

@@ -46,10 +46,6 @@ func (c *textCoder) reset() {
 	c.words.reset()
 }
 
-func (c *textCoder) clone() textCoder {
-	return textCoder{memory: slices.Clone(c.memory), templates: slices.Clone(c.templates), shapes: slices.Clone(c.shapes), fresh: c.fresh, words: c.words.clone()}
-}
-
 func (c *textCoder) symbols() uint64 { return firstTemplate + uint64(len(c.templates)) }
 
 // put codes a text. echo is the last number of the record that has changed, since a payment's text often repeats the one in its id.

@@ -2,7 +2,6 @@ package detaillog
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -28,8 +27,6 @@ func (l *wordList) reset() {
 		clear(l.slots)
 	}
 }
-
-func (l *wordList) clone() wordList { return wordList{slices.Clone(l.list), slices.Clone(l.slots)} }
 
 func isLetter(b byte) bool { return b|otherCase-'a' < 26 || b >= 0x80 }
 
