@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
-	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -15,7 +16,11 @@ import (
 
 var payer, payee = Account(Earth, 1), Account(Mars, 1)
 
-func invoice(name string) *entry.Details { return new(workload.References(name)) }
+func invoice(name string) *entry.Details {
+	u := entry.UETR(xxh3.HashString128(name).Bytes())
+	u[6], u[8] = 0x40, 0x80
+	return &entry.Details{UETR: u, EndToEndID: "INV-" + name, Remittance: "Rent for " + name}
+}
 
 // pay makes a payment of 1 with details, publishes it, and gives its number.
 func pay(o *Outpost, to entry.Account, name string) entry.Number {
