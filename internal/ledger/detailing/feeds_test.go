@@ -193,8 +193,8 @@ func TestARestoreTakesBackWhatAFeedOwed(t *testing.T) {
 	mars.Step(earth.Entries(dropped))
 	r.drain()
 	all[Earth] = backup
-	beginRestore(backup, mars, 7, dropped-1)
-	endRestore(all, backup, 7)
+	beginRestore(backup, mars, dropped-1)
+	endRestore(all, backup)
 	Want(t, "the number", pay(backup, payee, "new"), dropped)
 	mars.HearDetails(backup)
 	Converge(all)

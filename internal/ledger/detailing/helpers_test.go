@@ -16,6 +16,9 @@ import (
 
 var payer, payee = Account(Earth, 1), Account(Mars, 1)
 
+// life is the incarnation that a restore opens.
+const life entry.Incarnation = 7
+
 func invoice(name string) *entry.Details {
 	u := entry.UETR(xxh3.HashString128(name).Bytes())
 	u[6], u[8] = 0x40, 0x80
@@ -70,7 +73,7 @@ func backUp(o *Outpost) *Outpost {
 }
 
 // beginRestore starts the restore of a copy, and gives it the entries of its own stream that a peer has, up to a count.
-func beginRestore(o, peer *Outpost, life entry.Incarnation, count entry.Number) {
+func beginRestore(o, peer *Outpost, count entry.Number) {
 	o.Clock = max(o.Clock, peer.Clock)
 	Must(o.T, o.Control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
 	var back ledger.Step
@@ -83,7 +86,7 @@ func beginRestore(o, peer *Outpost, life entry.Incarnation, count entry.Number) 
 }
 
 // endRestore has every outpost learn that the restored one's stream was cut at its count.
-func endRestore(all []*Outpost, o *Outpost, life entry.Incarnation) {
+func endRestore(all []*Outpost, o *Outpost) {
 	floor, needs := entry.Stamp(o.Clock.Add(time.Minute)), make([]closing.Prefix, len(all))
 	decided := &closing.Closing{ID: uint64(life) << 1, Needs: needs, Cuts: []closing.Cut{{Stream: o.Self, Count: o.Count(o.Self), Opens: life, OpensAfter: floor, Floor: floor}}}
 	for _, each := range all {

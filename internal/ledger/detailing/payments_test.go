@@ -179,7 +179,7 @@ func TestASearchForDuplicatesTakesTextForAMemoAndLostTextForAny(t *testing.T) {
 	Want(t, "the matches", [3]int{count(earth, 5, "RENT 12"), count(earth, 5, "Rent 13"), count(earth, 6, "Rent 12")}, [3]int{2, 0, 0})
 	Converge(all)
 	all[Earth] = backup
-	beginRestore(backup, all[Mars], 7, all[Mars].Count(Earth))
-	endRestore(all, backup, 7)
+	beginRestore(backup, all[Mars], all[Mars].Count(Earth))
+	endRestore(all, backup)
 	Want(t, "the matches after the restore", [3]int{count(backup, 5, "RENT 12"), count(backup, 5, "Rent 13"), count(backup, 6, "Rent 12")}, [3]int{2, 1, 0})
 }

@@ -22,9 +22,9 @@ func TestDetailsThatARestoreLostAreToldAsLostUnlessTheyHadArrived(t *testing.T) 
 	late := earth.ParcelsOf(Mars, numbers(lost, lost))
 
 	all[Earth] = backup
-	beginRestore(backup, mars, 7, local)
+	beginRestore(backup, mars, local)
 	Want(t, "the routes of an outpost that is recovering", len(backup.Summary().Details.Parcels()), 0)
-	endRestore(all, backup, 7)
+	endRestore(all, backup)
 	mars.HearDetails(backup)
 	mars.Step(late) // the first parcel has won
 	wantDetails(t, mars, Earth, saved, entry.DetailsPresent, invoice("saved"))
@@ -48,8 +48,8 @@ func TestAParcelOfADroppedPaymentNeitherDescribesNorHidesTheNextWithItsNumber(t 
 			mars.Step(old)
 		}
 		all[Earth] = backup
-		beginRestore(backup, mars, 7, kept)
-		endRestore(all, backup, 7)
+		beginRestore(backup, mars, kept)
+		endRestore(all, backup)
 		Want(t, "the number", pay(backup, payee, "new"), dropped)
 		Converge(all)
 		mars.Step(old)
@@ -82,8 +82,8 @@ func TestARestoredDestinationIsSentItsDetailsAgain(t *testing.T) {
 	Converge(all)
 	all[Mars].HearDetails(earth)
 	all[Mars] = backup
-	beginRestore(backup, earth, 7, earth.Count(Mars))
-	endRestore(all, backup, 7)
+	beginRestore(backup, earth, earth.Count(Mars))
+	endRestore(all, backup)
 	wantDetails(t, backup, Earth, n, entry.DetailsPending, nil)
 	backup.HearDetails(earth)
 	wantDetails(t, backup, Earth, n, entry.DetailsPresent, invoice("a"))
@@ -98,9 +98,9 @@ func TestATailsDetailsFollowItsEntriesAndNoParcelLeavesBefore(t *testing.T) {
 	back := pay(earth, payee, "back")
 	mars.Step(earth.Entries(back))
 	remade := pay(earth, payee, "made again")
-	beginRestore(earth, mars, 7, back)
+	beginRestore(earth, mars, back)
 	Want(t, "the routes while there is a tail", len(earth.Summary().Details.Parcels()), 0)
-	endRestore(all, earth, 7)
+	endRestore(all, earth)
 	next := pay(earth, payee, "next")
 	Converge(all)
 	mars.HearDetails(earth)
@@ -120,8 +120,8 @@ func TestARetryAfterARestoreIsStoppedWhereverItsTextWas(t *testing.T) {
 	second := earth.Request(ledger.Request{From: payer, To: payee, Amount: 6, Key: "b", Memo: "Rent 12"}).Number
 	Converge(all)
 	all[Earth] = backup
-	beginRestore(backup, all[Mars], 7, second)
-	endRestore(all, backup, 7)
+	beginRestore(backup, all[Mars], second)
+	endRestore(all, backup)
 	moved := ledger.Request{From: payer, To: payee, Amount: 6, Key: "b", Details: &entry.Details{Remittance: "Rent 12"}}
 	for n, r := range map[entry.Number]ledger.Request{first: detailed, second: moved} {
 		receipt := backup.Receipt(&ledger.Batch{Requests: []ledger.Request{r}})
