@@ -134,6 +134,13 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} lacks the currency that another outpost has named"
 
+      - alert: MeridianOneBuilding
+        expr: max by (outpost) (meridian_alarm{kind="buildings"}) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} depends on one of its buildings"
+
       - alert: MeridianDataSetAside
         expr: max by (outpost) (meridian_alarm{kind="set_aside"}) == 1
         labels: {severity: page}

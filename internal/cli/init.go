@@ -42,9 +42,10 @@ type initResult struct {
 }
 
 type initReceiver struct {
-	Outpost string `json:"outpost"`
-	Address string `json:"address"`
-	Dir     string `json:"dir"`
+	Outpost  string `json:"outpost"`
+	Building string `json:"building,omitempty"`
+	Address  string `json:"address"`
+	Dir      string `json:"dir"`
 }
 
 type initFolder struct {
@@ -108,9 +109,12 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 	}
 	var without []string
 	for _, o := range n.Outposts {
+		for _, r := range o.Receivers {
+			result.Receivers = append(result.Receivers, initReceiver{o.Name, r.Building, r.Address, folder.ReceiverDir(admin.Root(), o)})
+		}
 		if o.Receiver != "" {
-			result.Receivers = append(result.Receivers, initReceiver{o.Name, o.Receiver, folder.ReceiverDir(admin.Root(), o)})
-		} else if n.Emulator == nil && len(n.Links) > 0 && len(o.Replicas) > 1 {
+			result.Receivers = append(result.Receivers, initReceiver{o.Name, "", o.Receiver, folder.ReceiverDir(admin.Root(), o)})
+		} else if !o.HasReceiver() && n.Emulator == nil && len(n.Links) > 0 && len(o.Replicas) > 1 {
 			without = append(without, o.Name)
 		}
 	}
@@ -124,12 +128,17 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(rows, "  %s\tmeridian node --dir %s\n", r.API, words.ShellQuote(r.Dir))
 		}
 		for _, r := range result.Receivers {
-			fmt.Fprintf(rows, "  %s\tmeridian receiver %s --dir %s\n", r.Address, r.Outpost, words.ShellQuote(r.Dir))
+			which := r.Outpost
+			if r.Building != "" {
+				which += " --building " + r.Building
+			}
+			fmt.Fprintf(rows, "  %s\tmeridian receiver %s --dir %s\n", r.Address, which, words.ShellQuote(r.Dir))
 		}
 		rows.Flush()
 		if len(without) > 0 {
 			fmt.Fprintf(w, "\nThese outposts have no receiver, so the death of a leader costs their links a round trip: %s. See `meridian receiver --help`.\n", strings.Join(without, ", "))
 		}
+		fmt.Fprint(w, foundingAdvice(n))
 		if n.Emulator == nil {
 			fmt.Fprint(w, vaultAdvice(n))
 		}

@@ -14,7 +14,8 @@ import (
 )
 
 type receiverCommand struct {
-	Outpost string `arg:"" help:"The outpost whose datagrams it receives."`
+	Outpost  string `arg:"" help:"The outpost whose datagrams it receives."`
+	Building string `env:"MERIDIAN_BUILDING" placeholder:"NAME" help:"Its building, if the outpost has a receiver in each."`
 }
 
 func (*receiverCommand) Help() string {
@@ -66,8 +67,14 @@ func (c *receiverCommand) load(dir string) (network.Outpost, string, error) {
 	if err = errors.Join(err, n.CheckAddresses()); err != nil {
 		return network.Outpost{}, "", fmt.Errorf("network file %s: %w", path, err)
 	}
-	if n.Outposts[home].Receiver == "" {
+	o := n.Outposts[home]
+	if i := slices.IndexFunc(o.Receivers, func(r network.Receiver) bool { return r.Building == c.Building }); i >= 0 {
+		o.Receiver = o.Receivers[i].Address
+	} else if o.Receivers != nil {
+		return network.Outpost{}, "", fmt.Errorf("%s gives %s a receiver for each building; name one of them, as in --building %s", path, c.Outpost, o.Receivers[0].Building)
+	}
+	if o.Receiver == "" {
 		return network.Outpost{}, "", fmt.Errorf(`%s gives %s no receiver; add receiver = "host:port" under its name, in every folder's copy`, path, c.Outpost)
 	}
-	return n.Outposts[home], n.ID, nil
+	return o, n.ID, nil
 }

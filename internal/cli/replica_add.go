@@ -16,7 +16,7 @@ type addReplicaCommand struct {
 }
 
 func (*addReplicaCommand) Help() string {
-	return `Writes a folder for one more replica, and tells the others of it. Once it runs it copies their data, and it votes when it has caught up. Payments go on, and no other outpost is needed. Every replica must be voting. An outpost can have up to 7, but an even number outlasts no more failures than one less.
+	return `Writes a folder for one more replica, and tells the others of it. Once it runs it copies their data, and it votes when it has caught up. Payments go on, and no other outpost is needed. Every replica must be voting. An outpost can have up to 7, but an even number outlasts no more failures than one less. If the network file names buildings, give --building.
 
 In a network that 'meridian up' runs, this also picks the addresses and starts the replica. If an addition has not finished, this finishes it.
 

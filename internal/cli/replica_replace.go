@@ -51,6 +51,7 @@ func writeReplaced(w io.Writer, r *members.Replaced) {
 			fmt.Fprintf(w, "Copy %s into the folder of every other replica, those of its own outpost first, and into its receiver's and the emulator's if there are any. None needs a restart.\n", r.NetworkFile)
 		}
 	}
+	fmt.Fprint(w, buildingAdvice(r.Site))
 	printOldData(w, r.OldData)
 }
 

@@ -10,12 +10,13 @@ import (
 func adviseOnSize(w io.Writer, r *members.Resized) {
 	switch {
 	case r.Supervised:
-	case !r.HasReceiver:
+	case !r.Site.HasReceiver():
 		fmt.Fprintf(w, "Copy %s to the other outposts before the next change, since they send only to the replicas that they know of. None needs a restart.\n", r.NetworkFile)
 	default:
 		fmt.Fprintf(w, "Copy %s to the outpost's receiver now, and to the other outposts when you can. None needs a restart.\n", r.NetworkFile)
 	}
-	if r.Done && r.Replicas%2 == 0 {
+	fmt.Fprint(w, buildingAdvice(r.Site))
+	if r.Done && r.Replicas%2 == 0 && len(r.Site.Buildings()) == 0 {
 		fmt.Fprintf(w, "%d replicas outlast no more failures than %d, so add or remove one more.\n", r.Replicas, r.Replicas-1)
 	}
 }

@@ -58,6 +58,7 @@ type outpostReport struct {
 	VaultLag        *float64            `json:"vault_lag_s"` // in wall time; null if it ships to no vault, or wasn't reached
 	CertificateDays *float64            `json:"certificate_days"`
 	Replicas        []replicaReport     `json:"replicas"`
+	Buildings       []buildingReport    `json:"buildings,omitempty"`
 	ReadsFormat     uint32              `json:"reads_format"`
 	Restorations    []restorationReport `json:"restorations,omitempty"`
 	// GapUntil is when ReportedBy is next due to hear of it, during a planned gap.
@@ -181,7 +182,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			best := slices.MaxFunc(said[o.Name], byAuthority)
 			out.takeStatus(best.Outposts[i])
 			out.takeUnheard(best)
-			out.Keys = newKeysReport(best.Keys)
+			out.Keys, out.Buildings = newKeysReport(best.Keys), newBuildingReports(best)
 			out.takeReplicas(best, said[o.Name])
 			out.findCuts(best, said[o.Name], answers)
 			report.takeLinks(best)

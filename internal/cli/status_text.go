@@ -17,6 +17,7 @@ func (r *statusReport) write(w io.Writer) {
 	fmt.Fprintf(w, "Network %s at %vx. Times are mission time.\n\n", r.Network, r.Speed)
 	r.writeOutposts(w)
 	r.writeReplicas(w)
+	r.writeBuildings(w)
 	r.writeLinks(w)
 	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes(), r.rosterNotes(), r.resizeNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))

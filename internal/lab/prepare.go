@@ -62,7 +62,7 @@ func (o Options) plan(was *network.Network) (*network.Network, error) {
 	n.Speed = cmp.Or(o.Speed, n.Speed)
 	n.Emulator = &network.Emulator{}
 	for i := range n.Outposts {
-		n.Outposts[i].Receiver = "" // the emulator's process runs them
+		n.Outposts[i].Receiver, n.Outposts[i].Receivers = "", nil // the emulator's process runs them
 		if n.Outposts[i].Vault == "" && !o.NoVaults {
 			n.Outposts[i].Vault = defaultVault(n.Outposts[i].Name)
 		}

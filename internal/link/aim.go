@@ -73,8 +73,15 @@ func (s *channel) followReplicas() {
 	}
 }
 
-// farReceiver is the far end's receiver, or "".
-func (s *channel) farReceiver() string { return s.outpost(s.link.To).Receiver }
+// farReceiver is the far end's receiver, or "". Of several it is the one in the leader's building, which outlasts any loss that the leader does.
+func (s *channel) farReceiver() string { return s.outpost(s.link.To).ReceiverOf(s.entrance.Leader) }
+
+func (s *channel) toReceiver() network.Destination {
+	if len(s.outpost(s.link.To).Receivers) == 0 {
+		return network.ToReceiver
+	}
+	return network.ToReceiverOf(s.entrance.Leader)
+}
 
 func (s *channel) bestAddress() address {
 	if receiver := s.farReceiver(); receiver != "" && !s.entrance.ReceiverDown {
@@ -87,7 +94,7 @@ func (s *channel) everyAddress() []network.Destination {
 	if s.farReceiver() == "" {
 		return s.everyReplica
 	}
-	return append(slices.Clone(s.everyReplica), network.ToReceiver)
+	return append(slices.Clone(s.everyReplica), s.toReceiver())
 }
 
 // takeAim points the link at wherever the far end's newest report says that it can be reached, unless
@@ -181,7 +188,7 @@ func (s *channel) destinations(inTouch bool) []network.Destination {
 	}
 	switch {
 	case s.link.Via != "" || afterLeader < 0:
-		return []network.Destination{network.ToReceiver}
+		return []network.Destination{s.toReceiver()}
 	case inTouch && leader >= 0:
 		return s.everyReplica[(leader+afterLeader)%replicas:][:1]
 	default:
@@ -205,7 +212,7 @@ func (s *channel) knock(now time.Duration) {
 // widenAim sends a stripe to every address if the link has room, unless a receiver works. The far leader may
 // have died or moved since it was last heard of, and that would stop finality for a round trip or more.
 func (s *channel) widenAim(st *pace.Job) {
-	if s.link.Via != "" || st.To != nil || s.state == resting || (*s.paced.To.Load())[0] == network.ToReceiver && !s.misaimed() {
+	if s.link.Via != "" || st.To != nil || s.state == resting || (*s.paced.To.Load())[0].IsReceiver() && !s.misaimed() {
 		return
 	}
 	room := s.timing.tick

@@ -12,10 +12,10 @@ import (
 
 // arrive hands a datagram to an outpost at one address, from which the others get their copies.
 func (o *outpost) arrive(to network.Destination, datagram []byte) {
-	if to == network.ToReceiver && o.receiverDown || slices.Contains(o.blocked, to) {
+	if to.IsReceiver() && o.receiverDown || slices.Contains(o.blocked, to) {
 		return
 	}
-	if to != network.ToReceiver {
+	if !to.IsReceiver() {
 		i := slices.IndexFunc(o.replicas, func(r *replica) bool { return r.slot == network.Slot(to) })
 		if i < 0 || !o.replicas[i].Deliver(datagram) {
 			return
@@ -105,6 +105,20 @@ func TestOneCopyDeliversTheRateWhateverDies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASenderFollowsTheLeaderToAnotherBuildingsReceiver(t *testing.T) {
+	w := production(t, 2, time.Second, false, nil)
+	far, site := w.outposts[earth2], &w.net.Outposts[earth2]
+	for slot, building := range []string{"a", "b", "c"} {
+		site.Replicas[slot].Building, site.Receivers = building, append(site.Receivers, network.Receiver{Building: building, Address: building})
+	}
+	w.rate = 0
+	w.run(10 * time.Second)
+	far.loseReplica(0)
+	far.blocked = []network.Destination{0, 1, 2, network.ToReceiver, network.ToReceiverOf(0), network.ToReceiverOf(2)}
+	w.grow(earth1, 1000)
+	w.until(30*time.Second, w.caughtUp())
 }
 
 // On a long link, whatever is lost in flight costs a round trip.

@@ -71,7 +71,7 @@ func waysFrom(home entry.Outpost, n *network.Network) (ways []way) {
 		far := n.Outposts[l.To]
 		addresses := []string{l.Via}
 		if l.Via == "" {
-			addresses[0] = far.Receiver
+			addresses[0] = far.ReceiverOf(-1)
 			for _, r := range far.Present() {
 				addresses = append(addresses, r.Link)
 			}

@@ -120,6 +120,9 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	if here.VaultLag != nil {
 		g.set("vault_lag_seconds", "Wall age of the oldest command that the outpost's vault lacks.", here.VaultLag.AsDuration().Seconds())
 	}
+	for _, b := range all.Buildings {
+		g.set("building_loss", "What the loss of a building would do now.", 1, "building", b.Name, "if_lost", b.IfLost)
+	}
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	const laneHelp = "The part of a lane's memory that calls have taken."
 	held, use := c.shares.Waiting()

@@ -32,6 +32,9 @@ func (n *Network) Endpoints() []Endpoint {
 		if o.Receiver != "" {
 			rest = append(rest, Endpoint{"the receiver address of " + o.Name, "udp", &n.Outposts[i].Receiver})
 		}
+		for i, r := range o.Receivers {
+			rest = append(rest, Endpoint{fmt.Sprintf("the receiver address of %s in %s", o.Name, r.Building), "udp", &o.Receivers[i].Address})
+		}
 	}
 	if n.Emulator != nil {
 		rest = append(rest, Endpoint{"the emulator's control address", "tcp", &n.Emulator.Control})

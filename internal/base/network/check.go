@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -37,7 +38,7 @@ func (n *Network) Check() error {
 		return fmt.Errorf("there are %d outposts; a network has 1 to %d", len(n.Outposts), entry.MaxOutposts)
 	}
 	for i, o := range n.Outposts {
-		if err := o.check(); err != nil {
+		if err := cmp.Or(o.check(), o.checkReceivers(n.Emulator != nil)); err != nil {
 			return fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
 		if first, _ := n.Outpost(o.Name); int(first) != i {

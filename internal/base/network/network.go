@@ -54,6 +54,8 @@ type Outpost struct {
 	// costs no round trip of backlog: 11 minutes against 28 on a 10-minute link. There is none by default, since it
 	// needs a machine of its own. Name one for any outpost of several replicas behind a long link (journal/one-copy.md).
 	Receiver string
+	// Receivers has one for each building, in place of Receiver.
+	Receivers []Receiver
 	// Vault is where the outpost keeps a copy of all that it commits (R20): a folder, or s3://bucket/prefix.
 	// A relative folder is beside the replica's own.
 	Vault string
@@ -76,7 +78,7 @@ func (o *Outpost) Remote() bool {
 	return slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !IsLoopback(r.API) })
 }
 
-// Destination is where a datagram enters an outpost: a replica's slot, or ToReceiver.
+// Destination is where a datagram enters an outpost: a replica's slot, ToReceiver, or ToReceiverOf a slot.
 type Destination int
 
 // ToReceiver is the outpost's receiver.
@@ -162,6 +164,7 @@ func (n *Network) Clone() *Network {
 	c.Outposts = slices.Clone(n.Outposts)
 	for i := range c.Outposts {
 		c.Outposts[i].Replicas = slices.Clone(c.Outposts[i].Replicas)
+		c.Outposts[i].Receivers = slices.Clone(c.Outposts[i].Receivers)
 	}
 	if n.Emulator != nil {
 		c.Emulator = &Emulator{Control: n.Emulator.Control}

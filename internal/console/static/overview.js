@@ -104,6 +104,14 @@ const REPLICA_COLUMNS = [
   { title: "Disk free", kind: "number", cell: ifReached((r) => bytes(r.disk_free_bytes)) },
 ];
 
+const LOSS_TAGS = { survives: ["good", "payments go on"], stops: ["warn", "payments stop"], loses: ["bad", "payments may be lost"] };
+
+const BUILDING_COLUMNS = [
+  { title: "Building", cell: (b) => html("b", {}, b.name) },
+  { title: "Replicas", cell: (b) => b.replicas.join(", ") },
+  { title: "If it is lost now", cell: (b) => tag(...(LOSS_TAGS[b.if_lost] ?? ["", b.if_lost])) },
+];
+
 function drawInto(id, draw) {
   refresh(byId(id), draw(byId(id).clientWidth));
 }
@@ -128,5 +136,5 @@ export function showOverview(picture) {
     outgoing.length ? table(LINK_COLUMNS, outgoing) : html("small", {}, "No figures. Only a leader has them."),
     ...(home.advices ?? []).map(describeAdvice),
   ]);
-  refresh(byId("replicas"), table(REPLICA_COLUMNS, status.replicas));
+  refresh(byId("replicas"), [table(REPLICA_COLUMNS, status.replicas), status.buildings?.length > 0 && table(BUILDING_COLUMNS, status.buildings)]);
 }

@@ -137,6 +137,9 @@ func (s *Site) PutIn(n *network.Network) {
 	o := &n.Outposts[s.Slot]
 	if o.Edition = s.Edition; s.Replicas != nil {
 		o.Replicas, o.Receiver = s.replicasOver(o.Replicas), s.Receiver
+		if s.Receiver != "" || o.Buildings() == nil {
+			o.Receivers = nil
+		}
 	}
 	decides := func(l network.Link) bool {
 		far := l.From + l.To - s.Slot

@@ -81,7 +81,7 @@ func (s *Socket) SetAddresses(n *network.Network) {
 		}
 	}
 	hosts.Prepare(linkAddresses(n.Outposts[s.home])...)
-	if old := s.network.Load(); old == nil || old.Outposts[s.home].Receiver == "" {
+	if old := s.network.Load(); old == nil || !old.Outposts[s.home].HasReceiver() {
 		s.receiverHeard.Store(new(time.Now()))
 	}
 	s.network.Store(n)
@@ -90,13 +90,16 @@ func (s *Socket) SetAddresses(n *network.Network) {
 // Addresses is the network of the last call of SetAddresses.
 func (s *Socket) Addresses() *network.Network { return s.network.Load() }
 
-// linkAddresses lists an outpost's replicas by slot, and then its receiver if it has one.
+// linkAddresses lists an outpost's replicas by slot, and then its receivers.
 func linkAddresses(o network.Outpost) (addresses []string) {
 	for _, r := range o.Replicas {
 		addresses = append(addresses, r.Link)
 	}
 	if o.Receiver != "" {
 		addresses = append(addresses, o.Receiver)
+	}
+	for _, r := range o.Receivers {
+		addresses = append(addresses, r.Address)
 	}
 	return addresses
 }
@@ -106,11 +109,7 @@ func (s *Socket) addressOf(r route) string {
 	if link, _ := n.Link(r.link); link.Via != "" {
 		return link.Via
 	}
-	addresses := linkAddresses(n.Outposts[r.link.To])
-	if r.to == network.ToReceiver {
-		return addresses[len(addresses)-1] // a replica stands in for a receiver that has just left the file
-	}
-	return addresses[r.to]
+	return n.Outposts[r.link.To].AddressOf(r.to)
 }
 
 // Send queues one datagram for one address, and gives its size on the wire. Send and Flush take
@@ -183,9 +182,9 @@ func (s *Socket) Traffic(to entry.Outpost) Traffic {
 	return t
 }
 
-// ReceiverSilent reports whether the outpost has a receiver that this replica doesn't hear.
+// ReceiverSilent reports whether this replica has a receiver that it doesn't hear.
 func (s *Socket) ReceiverSilent() bool {
-	return s.network.Load().Outposts[s.home].Receiver != "" && time.Since(*s.receiverHeard.Load()) > silentAfter
+	return s.network.Load().Outposts[s.home].ReceiverOf(s.slot) != "" && time.Since(*s.receiverHeard.Load()) > silentAfter
 }
 
 // Serve hands each datagram to deliver, which must not keep it, until Close. If deliver finds it
@@ -208,7 +207,7 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 		for _, d := range batch {
 			if isHeartbeat(d.Bytes) {
 				// A receiver that has left the file may still run.
-				if receiver := n.Outposts[s.home].Receiver; receiver != "" && (d.From == local[len(local)-1] || bytes.Equal(d.Bytes, heartbeatOf(receiver))) {
+				if receiver := n.Outposts[s.home].ReceiverOf(s.slot); receiver != "" && (d.From == local[slices.Index(addresses, receiver)] || bytes.Equal(d.Bytes, heartbeatOf(receiver))) {
 					s.receiverHeard.Store(new(time.Now()))
 				}
 			} else if deliver(d.Bytes) && !slices.Contains(local, d.From) {

@@ -67,7 +67,7 @@ func (a *Admin) WriteOutpost(home entry.Outpost) error {
 	for slot := range o.Listed().All() {
 		writes.Go(func() error { return a.WriteReplica(ReplicaDir(a.Root(), a.Network, home, slot), home, slot) })
 	}
-	if dir := ReceiverDir(a.Root(), o); o.Receiver != "" {
+	if dir := ReceiverDir(a.Root(), o); o.HasReceiver() {
 		writes.Go(func() error { return errors.Join(a.makeFolder(dir), WriteNetwork(dir, a.Network)) })
 	}
 	return writes.Wait()

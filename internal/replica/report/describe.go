@@ -68,6 +68,7 @@ func (r *Reporter) Status() *api.Status {
 			From: r.Atlas.Network().Name(l.ID.From), To: r.Atlas.Network().Name(l.ID.To), GapUntil: entry.Timestamp(l.GapUntil), Missed: durationpb.New(l.Missed),
 		})
 	}
+	s.Buildings = r.describeBuildings(&g, members)
 	r.describeRoster(s, outposts)
 	o := r.outlook(outposts)
 	o.DescribeLinks(s, links, r.heard(o.Now), &r.loads, gaps.Outposts, r.Ledger.Leading() && g.Role == raftgroup.RoleLeader)

@@ -132,6 +132,9 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 	if replicas.At(r.Slot).ReceiverSilent {
 		alarm(status.AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
 	}
+	if detail := r.buildingsAlarm(&g, replicas); detail != "" {
+		alarm(status.AlarmBuildings, "%s", detail)
+	}
 	if !g.HasMajority {
 		alarm(status.AlarmNoMajority, "this replica is in touch with no majority")
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/upkeep/admin"
@@ -23,6 +24,8 @@ type Replaced struct {
 	Moved       bool   `json:"moved"`
 	NetworkFile string `json:"network_file"`
 	Started     bool   `json:"started"`
+	// Site is the outpost as the admin folder's file now has it.
+	Site network.Outpost `json:"-"`
 }
 
 // Replace puts an empty replica in the place of one that has stopped. The outpost need not have a leader.
@@ -43,7 +46,7 @@ func Replace(ctx context.Context, o *admin.Outpost, person operator.Person, name
 		return nil, err
 	}
 	result := &Replaced{
-		Replica: old.Name, API: place.API, Moved: *place != was,
+		Replica: old.Name, API: place.API, Moved: *place != was, Site: n.Outposts[old.Home],
 		Dir: folder.ReplicaDir(l.Dir(), n, old.Home, old.Slot), NetworkFile: o.NetworkFile(),
 	}
 	if _, err := folder.SetDataAside(result.Dir); err != nil {

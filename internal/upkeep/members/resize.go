@@ -127,10 +127,11 @@ type Resized struct {
 	NetworkFile string `json:"network_file"`
 	OldData
 	// Supervised says that `up` runs the network, so that no file needs copying.
-	Supervised  bool `json:"-"`
-	HasReceiver bool `json:"-"`
+	Supervised bool `json:"-"`
+	// Site is the outpost as the admin folder's file now has it.
+	Site network.Outpost `json:"-"`
 }
 
 func (z *resize) result(r lab.Replica, done bool) *Resized {
-	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.NetworkFile(), OldData{}, z.Supervised(), z.Site().Receiver != ""}
+	return &Resized{r.Name, r.API, r.Dir, done, z.settled.Count(), z.NetworkFile(), OldData{}, z.Supervised(), z.Admin.Network.Outposts[z.Home]}
 }

@@ -111,7 +111,7 @@ func (a *rosterAdmin) toCopy(home entry.Outpost) (folders []string) {
 	for _, r := range a.ReplicasAt(home) {
 		folders = append(folders, r.Dir)
 	}
-	if o := a.Network.Outposts[home]; o.Receiver != "" {
+	if o := a.Network.Outposts[home]; o.HasReceiver() {
 		folders = append(folders, folder.ReceiverDir(a.Dir(), o))
 	}
 	return slices.DeleteFunc(folders, func(dir string) bool { return dir == "" || !folder.HasNetwork(dir) }) // those have been moved already
@@ -145,7 +145,7 @@ type Site struct {
 
 func (f Site) apply(o *network.Outpost) error {
 	if len(f.Replicas) > 0 {
-		o.Replicas, o.Receiver = nil, ""
+		o.Replicas, o.Receiver, o.Receivers = nil, "", nil
 	}
 	for _, text := range f.Replicas {
 		at := strings.Split(text, ",")

@@ -205,6 +205,19 @@ class Bound:
 
 
 @dataclass(kw_only=True, slots=True)
+class Building:
+    """Building holds some of an outpost's replicas."""
+    name: str = ""
+    replicas: list[int] = field(default_factory=list)
+    """Their numbers."""
+    if_lost: str = ""
+    """What its loss would do now, given the replicas that are down.
+      "survives": payments go on.
+      "stops": no payment is lost, but too few replicas are left to go on.
+      "loses": it holds a majority, so acknowledged payments may be lost."""
+
+
+@dataclass(kw_only=True, slots=True)
 class CancelConjunctionRequest:
     id: int = 0
     key: str = ""
@@ -1148,7 +1161,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
@@ -1632,6 +1645,8 @@ class Status:
     keys: Keys | None = None
     sponsor: str = ""
     """The outpost through which others join."""
+    buildings: list[Building] = field(default_factory=list)
+    """This outpost's buildings, if its network file names them."""
 
 
 @dataclass(kw_only=True, slots=True)
