@@ -70,7 +70,9 @@ Another model reviewed this.
 | Wait for what the leaver held when it was first seen ready, and for any more of a silent home's | Kept, in `replica/last_copies.go`. `sim.TestALeaverThatRetiresJustAfterALossHandsOverALastCopy` kept 13 of 6,669 entries before |
 
 The storms now count every copy at a leaver that had not retired at the loss. 100 seeds of joins and leaves with restores passed, from 42001. A member on the sixth release still closes the links at once.
-By reading only: a leaver that is silent for an hour loses its links even after a loss, if the lost outpost had promised that hour, since the frontier then moves on. It has then retired, as the limit in the manual says.
+
+A second reading found two more gaps, both now closed. A leaver that was silent for an hour lost its links even after a loss, if the lost outpost had promised that hour, since the frontier then moved on.
+Its silence now counts only up to every member's last report. And a member kept the counts from when it first saw the leaver ready, though a restore might hold that leaver up for weeks. It now takes them anew when the leaver freezes, thaws or learns of a closing.
 
 These held on real processes:
 

@@ -15,8 +15,15 @@ import (
 // for later entries, unless their home has fallen silent, since a leaver that is nearer to a busy home may stay ahead.
 type lastCopies struct {
 	mu sync.Mutex
-	// whenReady has each leaver's counts by stream. A new leader takes them anew, which only makes it wait for more.
-	whenReady map[entry.Outpost][]entry.Number
+	// whenReady is by leaver. A new leader takes it anew, which only makes it wait for more.
+	whenReady map[entry.Outpost]readiness
+}
+
+// readiness is what a leaver held by stream. A restore holds a leaver up while it takes in more, so the counts last only for one stage of that.
+type readiness struct {
+	held        []entry.Number
+	frozen      bool
+	lastClosing uint64
 }
 
 // awaited reports whether this outpost still lacks such entries. quiet has, by slot, how long each outpost has been silent.
@@ -24,7 +31,7 @@ func (c *lastCopies) awaited(home, leaver entry.Outpost, peer *status.Peer, own 
 	if peer.Answer.Halted { // it sends none
 		return false
 	}
-	first := c.firstCounts(leaver, peer.Held)
+	first := c.firstCounts(leaver, peer)
 	missed, _ := own.Closings.Since(peer.Answer.LastClosing)
 	for s := range entry.Outpost(min(len(peer.Held), len(own.Usable))) {
 		held := min(peer.Held[s], missed.Kept(s)) // what a closing has cut never comes
@@ -38,14 +45,15 @@ func (c *lastCopies) awaited(home, leaver entry.Outpost, peer *status.Peer, own 
 	return false
 }
 
-func (c *lastCopies) firstCounts(leaver entry.Outpost, now []entry.Number) []entry.Number {
+func (c *lastCopies) firstCounts(leaver entry.Outpost, peer *status.Peer) []entry.Number {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.whenReady == nil {
-		c.whenReady = map[entry.Outpost][]entry.Number{}
+		c.whenReady = map[entry.Outpost]readiness{}
 	}
-	if c.whenReady[leaver] == nil {
+	was, now := c.whenReady[leaver], readiness{peer.Held, peer.Answer.Frozen(), peer.Answer.LastClosing}
+	if was.held == nil || was.frozen != now.frozen || was.lastClosing != now.lastClosing {
 		c.whenReady[leaver] = now
 	}
-	return c.whenReady[leaver]
+	return c.whenReady[leaver].held
 }

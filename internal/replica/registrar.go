@@ -157,8 +157,14 @@ func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 			stuck |= 1 << o
 		}
 	}
-	// A leaver's silence counts only up to the frontier. While a destroyed outpost holds that still, the leaver may have the last copy of its entries.
+	// A leaver's silence counts only up to the frontier, and to each member's last report, which is earlier if that member has made a promise.
+	// Any member may have been destroyed since, and the leaver may have the last copy of its entries.
 	lag := max(p.Reading.Sub(entry.Time(p.Frontier)), 0)
+	for o := range entry.Outpost(len(p.Statuses)) {
+		if o != g.home && !(r.Vacant | r.Left).Has(o) {
+			lag = max(lag, quiet[o])
+		}
+	}
 	for o := range (r.Left &^ r.Retired()).All() {
 		if (o == g.home || quiet[o]-lag > leaverSilence || stuck.Has(o)) && p.Unfinished(o) == 0 {
 			site := r.Site(o)

@@ -20,12 +20,17 @@ func onlyALeaverHolds(t *testing.T) (*World, entry.Outpost, entry.Number) { retu
 
 // leaverHolds puts so many other payments before that one.
 func leaverHolds(t *testing.T, backlog int) (*World, entry.Outpost, entry.Number) {
-	w := ringWorld(t, 3, 0)
+	return leaverHoldsAfter(ringWorld(t, 3, 0), backlog, func() {})
+}
+
+// leaverHoldsAfter calls gone once the leaver's last entry is final.
+func leaverHoldsAfter(w *World, backlog int, gone func()) (*World, entry.Outpost, entry.Number) {
 	w.Retire(Third, w.RichAccount(Near))
 	w.awaitRosterAt(Near, "the last entry", func(r *roster.Roster) bool { return r.Left.Has(Third) })
 	w.darkenLink(Near, Third, true) // the leaver keeps its links until it hears that its last entry is final at Near
 	w.darkenLink(Near, Far, true)
 	w.Await(time.Minute, "the last entry to be final", func() bool { return w.summaryAt(Near).Answer.Roster.Gone.Has(Third) })
+	gone()
 
 	w.Blackout(Near, true)
 	if backlog > 0 {
@@ -86,6 +91,16 @@ func eachLoneCopy(t *testing.T, test func(w *World, lost entry.Outpost, paid ent
 		"a leaver, for hours": func(t *testing.T) (*World, entry.Outpost, entry.Number) {
 			w, lost, paid := onlyALeaverHolds(t)
 			w.pass(90 * time.Minute) // beyond the silence after which the others close a leaver's links
+			return w, lost, paid
+		},
+		"a leaver, for hours that the lost outpost had promised": func(t *testing.T) (*World, entry.Outpost, entry.Number) {
+			w := ringWorld(t, 3, 0)
+			_, lost, paid := leaverHoldsAfter(w, 0, func() {
+				plan := ledger.NewPlan(w.missionTime().Add(3*time.Minute), 3*time.Hour, 2*time.Minute, 0)
+				w.Must(w.command(Far, ledger.Control{Plan: &plan}))
+				w.passUntil(plan.Start)
+			})
+			w.pass(90 * time.Minute)
 			return w, lost, paid
 		},
 	} {

@@ -562,7 +562,7 @@ func (s *lossStorm) chooseOneCopy(home entry.Outpost) func(*Machine, ledger.Rest
 	site.source, site.sure = from, described.Count
 	s.users.evidence.Life(home).RestoredFrom(described)
 	for _, other := range lost.with {
-		if other.open {
+		if other.open && !s.retired.Has(home) { // no restore asks an outpost that has retired
 			other.life.HeldBy(s.users.evidence.Life(home), other.heldIn(other.home, from.has)...)
 		}
 	}
