@@ -29,6 +29,7 @@ func (l *Links) accept(p payload, lane frame.Lane) {
 			l.flood(piece)
 		}
 	}
+	l.acceptParcels(p.parcels, p.labels, lane, now)
 	for _, m := range p.watermarks {
 		if !l.incarnations.admits(p.labels, m.Stream) {
 			continue
@@ -76,6 +77,10 @@ func (l *Links) acceptPiece(h *Holdings, p heardPiece, by labels) {
 		}
 		p.suspect = true
 	}
+	l.addToInbox(p, by)
+}
+
+func (l *Links) addToInbox(p heardPiece, by labels) {
 	if dropped := l.inbox.addPiece(p, by, l.leading); dropped > 0 {
 		l.refused.overflow.Add(uint64(dropped))
 		l.warn("dropping heard entries, which are not committed as fast as they come", "leading", l.leading)

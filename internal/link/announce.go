@@ -112,11 +112,11 @@ func (s *channel) appendReport(payload []byte, r *report, now time.Duration) []b
 	if payload = r.appendContactsVersion(payload); r.measured {
 		payload = r.appendMeasurements(payload)
 	}
-	return r.tally.append(r.appendVerdicts(r.appendMissed(r.kept.append(payload))))
+	return r.parcels.appendRecord(r.tally.append(r.appendVerdicts(r.appendMissed(r.kept.append(payload)))))
 }
 
 // size is about how many bytes a report takes while nothing is missing.
 func (r *report) size() int {
-	const perStream, perLink = 5, 32
-	return len(r.status) + perStream*len(r.held) + perLink*len(r.inbound)
+	const perStream, perLink, perRoute = 5, 32, 10
+	return len(r.status) + perStream*len(r.held) + perLink*len(r.inbound) + perRoute*len(r.parcels.held)
 }

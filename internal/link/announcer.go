@@ -90,10 +90,10 @@ func (a *announcer) lengthAt(s entry.Outpost, t time.Duration) (length entry.Num
 }
 
 // report makes this outpost's next report.
-func (l *Links) report(h *Holdings, now time.Duration) *report {
+func (l *Links) report(h *Holdings, parcels parcelReport, now time.Duration) *report {
 	r := &report{
 		from: l.Home, rank: h.Rank, seq: h.Seq, made: now, lag: l.inbox.lag(now),
-		measured: true, recovering: h.Recovering, status: h.Status, contacts: h.Contacts.Version(), kept: l.keeper.report(now),
+		measured: true, recovering: h.Recovering, status: h.Status, contacts: h.Contacts.Version(), kept: l.keeper.report(now), parcels: parcels,
 	}
 	if old := l.announcer.reports[l.Home]; old != nil && old.rank == r.rank && old.seq == r.seq {
 		r.turn = old.turn + 1

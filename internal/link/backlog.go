@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -9,11 +10,14 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/kept"
 	"meridian.example/meridian/internal/link/policy"
 )
 
-// backlog is the groups that a link's far end lacks, in the order in which they should finish.
+// backlog is the groups that a link's far end lacks, in the order in which they should finish. A link has one of entries, and one of parcels.
 type backlog struct {
+	policy    policy.Policy
+	cutAt     int // policy.Restarts at the last plan
 	groups    []*sentGroup
 	grid      group.Grid
 	shardSize int
@@ -56,6 +60,19 @@ func (b *backlog) bytesPerEntry() float64 {
 	return cmp.Or(b.bytes/max(b.entries, 1), typical)
 }
 
+// replan begins a plan, with the labels that now end each group. It reports whether begun groups may be joined.
+//
+// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
+// a link that seems dark. One that is only unheard is probably lit, and joins them only to keep their number down.
+func (b *backlog) replan(labels []byte, dark bool) (joining bool) {
+	if !bytes.Equal(labels, b.labels) {
+		b.groups, b.labels, b.grid.Oversize = nil, labels, nil
+	}
+	joining = b.cutAt != b.policy.Restarts && (dark || len(b.groups) > kept.MaxGroups/2)
+	b.cutAt = b.policy.Restarts
+	return joining
+}
+
 // loosen takes out the groups that need not stay, so that their entries can join into larger ones.
 func (b *backlog) loosen(stays func(*sentGroup) bool) map[group.Cell]*sentGroup {
 	loose := map[group.Cell]*sentGroup{}
@@ -72,30 +89,45 @@ func (b *backlog) loosen(stays func(*sentGroup) bool) map[group.Cell]*sentGroup 
 // replaces reports whether a cell has the entries of any loose group that has been sent.
 func replaces(c group.Cell, loose map[group.Cell]*sentGroup) bool {
 	for old, g := range loose {
-		if old.Stream == c.Stream && g.next > 0 && spans.Of(c.Entries()).Covers(old.Entries()) {
+		if old.Track == c.Track && g.next > 0 && spans.Of(c.Entries()).Covers(old.Entries()) {
 			return true
 		}
 	}
 	return false
 }
 
-// cut makes groups of up to some blocks for the wanted entries, by stream, that are among others and in no group yet.
-func (b *backlog) cut(wanted, among []spans.Set, blocks int, loose map[group.Cell]*sentGroup) {
-	grouped, grid := make([]spans.Set, len(wanted)), group.Grid{Most: blocks, Oversize: b.grid.Oversize}
+// grouped is the numbers that the groups have.
+func (b *backlog) grouped() map[group.Track]spans.Set {
+	grouped := map[group.Track]spans.Set{}
 	for _, g := range b.groups {
-		grouped[g.cell.Stream] = spans.Gather(grouped[g.cell.Stream], g.cell.Entries())
+		grouped[g.cell.Track] = spans.Gather(grouped[g.cell.Track], g.cell.Entries())
 	}
-	for stream, entries := range wanted {
-		for _, cell := range grid.Cut(entry.Outpost(stream), entries.Within(among[stream]).Minus(spans.Of(grouped[stream]...))) {
-			g := loose[cell]
-			if g == nil {
-				g = &sentGroup{cell: cell}
-			}
-			if g.layout == nil {
-				g.Lacks = min(int(b.bytesPerEntry()*float64(cell.Size()))/b.shardSize+1, group.MaxShards)
-			}
-			b.groups = append(b.groups, g)
+	for track, ranges := range grouped {
+		grouped[track] = spans.Of(ranges...)
+	}
+	return grouped
+}
+
+// cut makes groups of up to some blocks for numbers that are in none yet. It takes back the loose groups that fit.
+func (b *backlog) cut(track group.Track, numbers spans.Set, blocks int, loose map[group.Cell]*sentGroup) {
+	for _, cell := range (group.Grid{Most: blocks, Oversize: b.grid.Oversize}).Cut(track, numbers) {
+		g := loose[cell]
+		if g == nil {
+			g = &sentGroup{cell: cell}
 		}
+		if g.layout == nil {
+			g.Lacks = min(int(b.bytesPerEntry()*float64(cell.Size()))/b.shardSize+1, group.MaxShards)
+		}
+		b.groups = append(b.groups, g)
+	}
+}
+
+// cutEntries cuts the wanted entries, by stream, that are among others and in no group yet.
+func (b *backlog) cutEntries(wanted, among []spans.Set, blocks int, loose map[group.Cell]*sentGroup) {
+	grouped := b.grouped()
+	for stream, entries := range wanted {
+		track := group.Track{Stream: entry.Outpost(stream)}
+		b.cut(track, entries.Within(among[stream]).Minus(grouped[track]), blocks, loose)
 	}
 }
 
@@ -127,13 +159,13 @@ func (b *backlog) surveyed(g *sentGroup, layout *group.Layout, lacks int) {
 
 // land gives the groups what a report says of the shards that left before some time. If it may also show later
 // ones, which would then count twice, it is not used for the groups that have any.
-func (b *backlog) land(far *report, landed time.Duration, exact bool, dark policy.Outages) {
+func (b *backlog) land(far *report, beyond func(group.Track) spans.Set, landed time.Duration, exact bool, dark policy.Outages) {
 	lacks := far.kept.byHash()
 	for _, g := range b.groups {
 		underWay := slices.ContainsFunc(g.Flights, func(f *policy.Flight) bool { return f.End >= landed })
 		switch {
 		case g.layout == nil:
-		case far.held[g.cell.Stream].Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
+		case beyond(g.cell.Track).Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
 			g.Report(0, landed)
 		case exact || !underWay:
 			got := g.Lacks - lacks(g.layout.Name)

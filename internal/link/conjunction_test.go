@@ -25,10 +25,11 @@ type conjunction struct {
 	returning   []entry.Outpost // whose channels with Mars come back; earth-1 if nil
 	seed        uint64
 	// lightTimes is how long each of the stages before the return lasts, if not 3.
-	lightTimes float64
-	farOnly    bool // the catch-up ends when the far end of the busy link holds what the near end held
-	options    Options
-	during     func(w *world) // called as the links come back
+	lightTimes  float64
+	farOnly     bool // the catch-up ends when the far end of the busy link holds what the near end held
+	options     Options
+	detailBytes int            // of each payment between outposts
+	during      func(w *world) // called as the links come back
 	// file changes the network file, atStart the truth from the start, and inBlackout the truth
 	// while Mars is dark.
 	file                func(*network.Network)
@@ -48,6 +49,7 @@ type outcome struct {
 	inOrder   float64 // the share of the backlog that could be final after three quarters of the time
 	// standstill is the longest that this share stayed the same, once entries could have arrived.
 	standstill time.Duration
+	details    time.Duration // until Mars had all of the backlog's
 }
 
 func (o outcome) String() string {
@@ -93,7 +95,7 @@ func (c conjunction) run(t testing.TB) outcome {
 		c.file(net)
 	}
 	w := newWorld(t, net, 1, c.seed, c.options)
-	if c.atStart != nil {
+	if w.detailBytes = c.detailBytes; c.atStart != nil {
 		c.atStart(w)
 	}
 	w.rate = peakRate / c.shrink / thin
@@ -159,6 +161,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	if c.farOnly {
 		caughtUp = far.caughtUpWith(w.outposts[busy.From])
 	}
+	detailed := w.detailed(mars)
 	slowed := map[network.LinkID]bool{}
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
@@ -196,6 +199,9 @@ func (c conjunction) run(t testing.TB) outcome {
 	sent := float64(w.models[busy].Counters.Sent.Bytes - sentBefore)
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
 	o.livePercent = 100 * float64(max(liveSent(), liveBefore)-liveBefore) / sent
+	if c.detailBytes > 0 {
+		o.details = o.took + w.until(40*o.floor, detailed)
+	}
 	for id, m := range w.models {
 		if m.Counters.Overflow.Datagrams > 0 && !slowed[id] {
 			t.Errorf("%v overflowed its queue %d times", id, m.Counters.Overflow.Datagrams)

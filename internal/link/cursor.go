@@ -70,7 +70,7 @@ func (l *Links) publishCursor() {
 func (s *sender) cursor() linkCursor {
 	c := linkCursor{to: s.link.To, memory: s.remember(), groups: s.repair.remember()}
 	if far := s.far(); far != nil {
-		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering}
+		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering, parcels: far.parcels.toItself(far.from).brief(maxCursorRanges)}
 		for _, held := range far.held {
 			c.far.held = append(c.far.held, held[:min(len(held), maxCursorRanges)])
 		}
@@ -103,6 +103,11 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 		}
 		dst = appendGroups(link.memory.append(dst, now), link.groups, now)
 	}
+	for i, link := range c.links { // these come last, so that a cursor with no parcels is as the previous release reads it
+		if link.far != nil && !link.far.parcels.empty() {
+			dst = link.far.parcels.append(wire.Uint(dst, i))
+		}
+	}
 	return dst
 }
 
@@ -132,6 +137,13 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 		link.memory = readLinkMemory(r, written)
 		link.groups = readGroups(r, outposts, written)
 		c.links = append(c.links, link)
+	}
+	for len(r.Rest) > 0 && r.Err() == nil {
+		if i := r.Uint(); i < uint64(len(c.links)) && c.links[i].far != nil {
+			c.links[i].far.parcels = readParcelReport(r)
+		} else {
+			r.Fail()
+		}
 	}
 	return c, r.Close()
 }
@@ -168,7 +180,10 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 				l.inbox.addStatus(link.far.asPeerStatus())
 			}
 			s.recall(link.memory, now)
-			s.repair.backlog.groups, s.repair.backlog.labels = link.groups, h.Incarnations.appendLabels(nil, len(l.in))
+			for _, g := range link.groups {
+				b := s.repair.backlogOf(g)
+				b.groups, b.labels = append(b.groups, g), h.Incarnations.appendLabels(nil, len(l.in))
+			}
 			for i := range link.flights {
 				link.flights[i].entries = entry.Fit(link.flights[i].entries, len(l.in))
 				s.live.flights.add(&link.flights[i])

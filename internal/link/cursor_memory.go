@@ -57,7 +57,7 @@ func readLinkMemory(r *wire.Reader, written time.Duration) linkMemory {
 // remember copies what a cursor keeps of the groups that have been sent on a long link: their names, their next positions
 // and their flights. Any link's partial groups are kept, since another leader might cut others, but not the many that only copy stripes.
 func (r *repairLane) remember() (groups []*sentGroup) {
-	for _, g := range r.backlog.groups {
+	for _, g := range r.groups() {
 		if !r.long() && !g.cell.Partial() || g.Fresh && !g.partlyKept() || g.next == 0 || len(groups) == kept.MaxGroups {
 			continue
 		}
@@ -94,7 +94,7 @@ func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*
 	seconds := func() time.Duration { return time.Duration(r.Below(uint64(maxAge/time.Second))) * time.Second }
 	for range r.Below(kept.MaxGroups + 1) {
 		name, rest, ok := group.ReadName(r.Rest)
-		if !ok || int(name.Stream) >= outposts {
+		if !ok || int(max(name.Stream, name.To)) >= outposts {
 			r.Fail()
 			return nil
 		}

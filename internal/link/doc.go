@@ -20,6 +20,9 @@
 // copies in case they have. The repair lane (repair.go) sends them, and never gives up. Package group cuts and codes them, package
 // policy chooses which to send, and package kept stores them at the far end (keeper.go). state.go says how far a sender trusts its link.
 //
+// Payments' details go only to their payees' outposts, in parcels (R26). Both lanes carry those behind the entries, and
+// relays hold them in package carried (parcels.go).
+//
 // Package pace shares each link's rate between the two lanes, package frame
 // encrypts the datagrams, notices.go changes their keys, aim.go chooses the address at the far outpost that each goes to and moves on from a dead one, and package
 // udp carries and copies them.

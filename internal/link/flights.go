@@ -18,7 +18,8 @@ const (
 type flight struct {
 	policy.Span             // pending until the last shard has left
 	entries     []spans.Set // by stream
-	needs       float64     // the share of its shards that must arrive, if that is known
+	parcels     routeSets
+	needs       float64 // the share of its shards that must arrive, if that is known
 }
 
 // flights is the stripes that a sender counts on, oldest first.

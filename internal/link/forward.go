@@ -32,8 +32,11 @@ func (b *inbox) overdue(now, commitTimeout time.Duration) (payload []byte) {
 	for i := range b.pieces {
 		p := &b.pieces[i]
 		if age := now - p.heard; age > max(commitTimeout, 2*p.forwardedAtAge) && len(payload) < maxForwardBytes {
-			p.forwardedAtAge = age
-			payload = appendPiece(payload, p.Piece)
+			if p.forwardedAtAge = age; p.parcel != nil {
+				payload = appendParcel(payload, *p.parcel)
+			} else {
+				payload = appendPiece(payload, p.Piece)
+			}
 		}
 	}
 	if payload == nil {
@@ -62,12 +65,17 @@ func (l *Links) AcceptForwarded(data []byte) {
 		p.fit(len(l.in))
 		missed := payload{labels: p.labels}
 		for _, piece := range p.pieces {
-			if !l.held[piece.Stream].Covers(piece.Range()) && !l.inbox.has(piece) {
+			if !l.held[piece.Stream].Covers(piece.Range()) && !l.inbox.has(&heardPiece{Piece: piece}) {
 				missed.pieces = append(missed.pieces, piece)
 			}
 		}
-		if len(missed.pieces) > 0 {
-			l.warn("taking entries that only a follower heard", "pieces", len(missed.pieces))
+		for _, c := range p.parcels {
+			if heard := heardParcel(c, frame.Backlog, 0); !l.stock.held.of(c.Route).Covers(c.Range) && !l.inbox.has(&heard) {
+				missed.parcels = append(missed.parcels, c)
+			}
+		}
+		if n := len(missed.pieces) + len(missed.parcels); n > 0 {
+			l.warn("taking entries that only a follower heard", "pieces", n)
 			l.accept(missed, frame.Backlog)
 		}
 	})

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/link/frame"
 )
 
@@ -22,11 +24,14 @@ func FuzzPayload(f *testing.F) {
 	report, plan := peer.leader.announcer.reports[earth2], newPlan(f, clockOrigin, shifted(twoWay(earth1, earth2, 0, 0.2), time.Duration(clockOrigin)))
 	f.Add(plan.Version().Append(append(report.appendMeasurements(report.append([]byte{tagReport}, w.now())), tagContactsVersion)))
 	f.Add(appendChunk(nil, plan, 0))
+	details := parcel.Parcel{Route: parcel.Route{Stream: earth2, To: earth1}, Range: entry.Range{First: 1, Last: 1 << 40}}
+	f.Add(appendParcel(parcelReport{held: routeSets{}.with(details), full: 1}.appendRecord(report.append([]byte{tagReport}, w.now())), details))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if len(payload) == 0 || len(payload) > frame.MaxShard {
 			return
 		}
 		w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
+		w.detailBytes = bankDetails
 		for _, o := range w.outposts {
 			o.stalled = true
 		}

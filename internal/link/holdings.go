@@ -92,7 +92,7 @@ type Inbound struct {
 	Pieces     []block.Piece
 	Watermarks []StreamWatermark
 	Statuses   []PeerStatus
-	// Parcels are for this outpost. They come and are offered again as pieces are, and after those of their lane.
+	// Parcels are for this outpost. They come and are offered again as pieces are, and count as pieces towards a Take's bytes.
 	Parcels []parcel.Parcel
 	// Advices is the chunks for this outpost. Each is offered once.
 	Advices []advice.Chunk

@@ -7,8 +7,9 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
-	"meridian.example/meridian/internal/base/spans"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -43,6 +44,7 @@ type inbox struct {
 
 type heardPiece struct {
 	block.Piece
+	parcel         *parcel.Parcel // if it is one
 	lane           frame.Lane
 	heard, takenAt time.Duration
 	forwardedAtAge time.Duration
@@ -64,6 +66,13 @@ func newInbox(outposts, limit int, budget *memory.Budget) *inbox {
 	}
 }
 
+func (p *heardPiece) track() group.Track {
+	if p.parcel != nil {
+		return group.TrackOf(p.parcel.Route)
+	}
+	return group.Track{Stream: p.Stream}
+}
+
 func (p *heardPiece) weight() int { return len(p.Data) + pieceOverhead }
 
 // addPiece adds a piece, and drops others if the inbox is full. It returns how many of the dropped
@@ -72,7 +81,7 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	const lookBack = 64 // copies from a flood arrive close together
-	if !b.incarnations.admits(by, p.Stream) || listed(b.pieces[max(len(b.pieces)-lookBack, 0):], p.Piece) {
+	if !b.incarnations.admits(by, p.Stream) || listed(b.pieces[max(len(b.pieces)-lookBack, 0):], &p) {
 		return 0
 	}
 	b.pieces = append(b.pieces, p)
@@ -91,17 +100,17 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	return dropped
 }
 
-func (b *inbox) has(p block.Piece) bool {
+func (b *inbox) has(p *heardPiece) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return listed(b.pieces, p)
 }
 
 // hasAny reports whether any of some entries are waiting.
-func (b *inbox) hasAny(s entry.Outpost, r entry.Range) bool {
+func (b *inbox) hasAny(t group.Track, r entry.Range) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return p.Stream == s && p.First <= r.Last && p.Last() >= r.First })
+	return slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return p.track() == t && p.First <= r.Last && p.Last() >= r.First })
 }
 
 // hasRoom reports whether a group should be added. Groups are safe on disk, so only enough of them
@@ -113,9 +122,9 @@ func (b *inbox) hasRoom() bool {
 	return b.untakenBytes() < b.limit/8
 }
 
-func listed(pieces []heardPiece, p block.Piece) bool {
+func listed(pieces []heardPiece, p *heardPiece) bool {
 	for i := range pieces {
-		if q := &pieces[i]; q.First == p.First && q.Stream == p.Stream && q.Chain == p.Chain {
+		if q := &pieces[i]; q.First == p.First && q.track() == p.track() && q.Count == p.Count && q.Chain == p.Chain {
 			return true
 		}
 	}
@@ -181,13 +190,17 @@ func (b *inbox) sampleDue(s entry.Outpost, now, period time.Duration) bool {
 
 // take gives all that waits, but only about maxBytes of pieces. A group arrives all at once, so live pieces come first.
 func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
-	return b.takeWith(maxBytes, now, frame.Live, frame.Backlog)
+	return b.takeWith(maxBytes, now, (*heardPiece).live, func(*heardPiece) bool { return true })
 }
 
-func (b *inbox) takeWith(maxBytes int, now time.Duration, lanes ...frame.Lane) (in Inbound, more bool) {
+func (p *heardPiece) live() bool     { return p.lane == frame.Live }
+func (p *heardPiece) isParcel() bool { return p.parcel != nil }
+
+// takeWith gives the pieces of some kinds, one kind after the other.
+func (b *inbox) takeWith(maxBytes int, now time.Duration, kinds ...func(*heardPiece) bool) (in Inbound, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	in, more = b.takePieces(maxBytes, now, lanes...)
+	in, more = b.takePieces(maxBytes, now, kinds...)
 	in.Watermarks, in.Statuses, in.Outranked = append(takeAll(b.relayed), takeAll(b.watermarks)...), takeAll(b.statuses), takeAll(b.outranked)
 	return in, more
 }
@@ -195,17 +208,17 @@ func (b *inbox) takeWith(maxBytes int, now time.Duration, lanes ...frame.Lane) (
 func (b *inbox) takeBacklog(maxBytes int, now time.Duration) (in Inbound, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.takePieces(maxBytes, now, frame.Backlog)
+	return b.takePieces(maxBytes, now, func(p *heardPiece) bool { return !p.live() && !p.isParcel() })
 }
 
-func (b *inbox) takePieces(maxBytes int, now time.Duration, lanes ...frame.Lane) (in Inbound, more bool) {
+func (b *inbox) takePieces(maxBytes int, now time.Duration, kinds ...func(*heardPiece) bool) (in Inbound, more bool) {
 	if maxBytes > 0 {
 		maxBytes = max(maxBytes, min(b.untakenBytes()/drainTakes, maxTake))
 	}
-	for _, lane := range lanes {
+	for _, wanted := range kinds {
 		for i := range b.pieces {
 			p := &b.pieces[i]
-			if p.taken || p.lane != lane {
+			if p.taken || !wanted(p) {
 				continue
 			}
 			if more = maxBytes <= 0; more {
@@ -213,12 +226,15 @@ func (b *inbox) takePieces(maxBytes int, now time.Duration, lanes ...frame.Lane)
 			}
 			maxBytes -= len(p.Data)
 			p.taken, p.takenAt = true, now
-			p.offers++
-			in.Pieces = append(in.Pieces, p.Piece)
+			if p.offers++; p.parcel != nil {
+				in.Parcels = append(in.Parcels, *p.parcel)
+			} else {
+				in.Pieces = append(in.Pieces, p.Piece)
+			}
 		}
 	}
 	in.LastClosing = b.incarnations.Closings.ID()
-	return in, more && len(in.Pieces) > 0
+	return in, more && len(in.Pieces)+len(in.Parcels) > 0
 }
 
 func (b *inbox) untakenBytes() (bytes int) {
@@ -267,11 +283,11 @@ func (b *inbox) repeatWatermarks() {
 
 // sweep drops the pieces that are now held. A piece that was taken before the time overdue and is
 // still not held is offered again.
-func (b *inbox) sweep(held []spans.Set, overdue time.Duration) {
+func (b *inbox) sweep(held inventory, overdue time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pieces = slices.DeleteFunc(b.pieces, func(p heardPiece) bool {
-		done := held[p.Stream].Covers(p.Range()) && (p.taken || !p.suspect)
+		done := held.of(p.track()).Covers(p.Range()) && (p.taken || !p.suspect)
 		if done || p.taken && p.takenAt < overdue && p.offers >= maxOffers {
 			b.bytes -= p.weight()
 			return true

@@ -97,6 +97,7 @@ func (l *Links) followIncarnations(h *Holdings) {
 		if l.source.started {
 			l.source.flooded[s] = nil
 		}
+		l.stock.flooded = nil
 		// The report that tells of the closing must leave ahead of the new incarnation's entries.
 		l.nextReport = 0
 		for _, out := range l.out {

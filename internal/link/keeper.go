@@ -10,8 +10,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
-	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/kept"
@@ -52,8 +52,19 @@ type keeper struct {
 
 // keeperView is what the control loop last showed the keeper.
 type keeperView struct {
-	held    []spans.Set
+	inventory
 	leading bool
+	// reports show which parcels have reached their destinations, under these closings.
+	reports  []*report
+	closings closing.Closings
+}
+
+// useless reports whether all that a cell has is here or where it was going, or the cell is of an outpost that is unknown.
+func (v *keeperView) useless(c group.Cell) bool {
+	if int(max(c.Stream, c.To)) >= len(v.entries) || v.of(c.Track).Covers(c.Entries()) {
+		return true
+	}
+	return c.Parcels && int(c.To) < len(v.reports) && v.reports[c.To].has(c.Route(), v.closings).Covers(c.Entries())
 }
 
 type arrivals struct {
@@ -79,9 +90,9 @@ func (a *arrivals) emptied() arrivals {
 	return arrivals{shards: a.shards[:0], chunk: a.chunk[:0]}
 }
 
-func (l *Links) newKeeper() *keeper {
+func (l *Links) newKeeper(on loop.Loop) *keeper {
 	k := &keeper{Links: l, uncounted: -maxAge, waiting: l.Options.Memory.Share(memory.Shards)}
-	k.wake = loop.Trigger(l.Runtime.NewLoop("link-keep"), k.work)
+	k.wake = loop.Trigger(on, k.work)
 	k.working.Store(true)
 	return k
 }
@@ -120,9 +131,7 @@ func (k *keeper) work() {
 	if k.store == nil {
 		k.store = kept.Open(k.FS, k.Dir, k.Options.Memory, now)
 	}
-	useless := func(c group.Cell) bool {
-		return int(c.Stream) >= len(view.held) || view.held[c.Stream].Covers(c.Entries())
-	}
+	useless := view.useless
 	k.store.Drop(func(g *kept.Group) bool {
 		if useless(g.Cell) {
 			k.heldAt = now
@@ -170,20 +179,20 @@ func (k *keeper) diskLimit() int64 {
 
 // lostFromInbox reports whether a group that was handed on has left the inbox without being committed.
 func (k *keeper) lostFromInbox(g *kept.Group, now time.Duration) bool {
-	return now-g.HandedAt > k.timing.commitTimeout && !k.inbox.hasAny(g.Stream, g.Entries())
+	return now-g.HandedAt > k.timing.commitTimeout && !k.inbox.hasAny(g.Track, g.Entries())
 }
 
 // wanted reports whether a whole group should be rebuilt. A follower leaves that work to the leader,
-// unless the leader has passed the group over or stopped, and so seems to lack it.
+// unless the leader has passed the group over or stopped, and so seems to lack it. Each replica carries parcels for others by itself.
 func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool {
 	if g.Handed > 0 {
 		return k.lostFromInbox(g, now)
 	}
-	if view.leading {
+	if view.leading || g.Parcels && g.To != k.Home {
 		return true
 	}
 	after := g.Entries().Last + 1
-	passed := view.held[g.Stream].Covers(entry.Range{First: after, Last: after})
+	passed := view.of(g.Track).Covers(entry.Range{First: after, Last: after})
 	return now-g.Touched > k.timing.commitTimeout && (passed || now-k.heldAt > k.timing.commitTimeout)
 }
 
@@ -191,7 +200,7 @@ func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool
 // that comes early. So each of several blocks waits a little for earlier ones of its stream that are still arriving.
 // A small group behind large ones probably has live entries, and goes first.
 func (k *keeper) handOn(view *keeperView, now time.Duration) {
-	first := slices.Repeat([]*kept.Group{nil}, len(view.held))
+	first := map[group.Track]*kept.Group{}
 	var ready []*kept.Group
 	for _, g := range k.store.Groups {
 		whole := g.Lacks == 0 && k.wanted(g, view, now)
@@ -199,16 +208,16 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 			ready = append(ready, g)
 		}
 		arriving := g.Lacks > 0 && now-g.Touched < 2*k.timing.report
-		if f := first[g.Stream]; (whole || arriving) && (f == nil || g.Entries().First < f.Entries().First) {
-			first[g.Stream] = g
+		if f := first[g.Track]; (whole || arriving) && (f == nil || g.Entries().First < f.Entries().First) {
+			first[g.Track] = g
 		}
 	}
 	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
-		return g.Blocks() <= freshBlocks && first[g.Stream].Blocks() > freshBlocks
+		return g.Blocks() <= freshBlocks && first[g.Track].Blocks() > freshBlocks
 	})
 	if i < 0 {
 		i = slices.IndexFunc(ready, func(g *kept.Group) bool {
-			return g == first[g.Stream] || g.Blocks() == 1 || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
+			return g == first[g.Track] || g.Blocks() == 1 || first[g.Track].Lacks > 0 && now-g.Touched > k.timing.flood
 		})
 	}
 	if i < 0 {
@@ -228,7 +237,7 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 	}
 	k.handing.Store(true)
 	k.control.Post(func() {
-		k.accept(payload{pieces: p.pieces, labels: p.labels}, frame.Backlog)
+		k.accept(payload{pieces: p.pieces, parcels: p.parcels, labels: p.labels}, frame.Backlog)
 		k.handing.Store(false)
 		k.wake()
 	})

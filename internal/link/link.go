@@ -14,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/spans"
-	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
 )
 
@@ -29,8 +28,8 @@ type Config struct {
 	Slot      network.Slot
 	Keys      *keyring.Ring
 	Ledger    Ledger
-	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how
-	// many more bytes they may take, or if it is negative, how many they should give up.
+	// Shards of unfinished groups are kept in Dir, which holds nothing else, and relayed parcels in the folder "relayed" beside it.
+	// SpareDisk, if set, is how many more bytes they may take, or if it is negative, how many they should give up.
 	FS        vfs.FS
 	Dir       string
 	SpareDisk func() int64
@@ -72,6 +71,7 @@ type Links struct {
 	ends              atomic.Pointer[ends]
 	inbox             *inbox
 	keeper            *keeper
+	carrier           *carrier
 	groupBuffer       []byte // the build loop owns it
 	stopped           atomic.Bool
 	unpacking         *memory.Share // the bytes of complete stripes, over all links
@@ -111,6 +111,7 @@ type Links struct {
 	committedContacts *contacts.Plan // as of the last tick
 	heardContacts     heardContacts
 	advices           advices
+	stock             parcelStock
 	noticed           [entry.MaxOutposts]sentNotice // by the far outpost
 }
 
@@ -128,7 +129,11 @@ func Start(c Config) *Links {
 		unpacking: c.Options.Memory.Share(memory.Repairs), surveying: c.Options.Memory.Share(memory.Surveying),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
-	l.started, l.keeper = l.now(), l.newKeeper()
+	keeping := c.Runtime.NewLoop("link-keep")
+	l.started, l.keeper = l.now(), l.newKeeper(keeping)
+	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: c.SpareDisk, waiting: l.keeper.waiting, failed: func(err error) {
+		l.warn("cannot keep parcels for other outposts on disk, so their details may come late", "err", err)
+	}}
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	l.status.Store(&Status{Network: c.Network})
 	l.openLinks(c.Network)
@@ -166,10 +171,10 @@ func (l *Links) Take(maxBytes int) Inbound {
 	return l.withNews(l.taken(l.inbox.take(maxBytes, l.now())))
 }
 
-// TakeLive is Take without the backlog's pieces.
+// TakeLive is Take without the backlog's pieces. It gives parcels of both lanes.
 func (l *Links) TakeLive(maxBytes int) Inbound {
 	l.inbox.followIncarnations(l.Ledger.Holdings())
-	return l.withNews(l.taken(l.inbox.takeWith(maxBytes, l.now(), frame.Live)))
+	return l.withNews(l.taken(l.inbox.takeWith(maxBytes, l.now(), (*heardPiece).live, (*heardPiece).isParcel)))
 }
 
 // TakeBacklog is Take with only the backlog's pieces, and their LastClosing.
@@ -185,7 +190,7 @@ func (l *Links) withNews(in Inbound) Inbound {
 
 // taken has the inbox refilled, and the leader woken if more is waiting.
 func (l *Links) taken(in Inbound, more bool) Inbound {
-	if len(in.Pieces) > 0 {
+	if len(in.Pieces)+len(in.Parcels) > 0 {
 		l.keeper.nudge()
 	}
 	if more {

@@ -395,7 +395,7 @@ func TestTheBacklogCanBeTakenApartFromTheRest(t *testing.T) {
 		t.Fatalf("the backlog came as %d pieces and %d watermarks", len(in.Pieces), len(in.Watermarks))
 	}
 	b.offerAgain()
-	if in, _ := b.takeWith(1<<20, 0, frame.Live); len(in.Pieces) != 1 || in.Pieces[0].First != live.First || len(in.Watermarks) != 1 {
+	if in, _ := b.takeWith(1<<20, 0, (*heardPiece).live); len(in.Pieces) != 1 || in.Pieces[0].First != live.First || len(in.Watermarks) != 1 {
 		t.Fatalf("the rest came as %d pieces and %d watermarks", len(in.Pieces), len(in.Watermarks))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
@@ -119,6 +120,7 @@ type passState struct {
 	// unread has the blocks that must be made plain before they join the queue.
 	unread      []block.Piece
 	unreadBytes int
+	parcels     liveParcels
 	sending     *pace.Job
 	nextFlush   time.Duration
 	announcing
@@ -259,15 +261,16 @@ func (s *liveLane) forget(stream entry.Outpost) {
 		})
 	}
 	s.queue, s.unread, s.passedOver[stream] = without(s.queue, &s.queuedBytes), without(s.unread, &s.unreadBytes), nil
+	s.parcels.forget(stream)
 	for _, f := range s.flights {
-		f.entries[stream] = nil
+		f.entries[stream], f.parcels = nil, f.parcels.without(func(r parcel.Route) bool { return r.Stream == stream })
 	}
 }
 
 // flushLive sends the next live stripe, if one is due.
 func (s *liveLane) flushLive(now time.Duration) {
 	s.makePlain()
-	s.liveShare.Hold(int64(s.queuedBytes + s.unreadBytes))
+	s.liveShare.Hold(int64(s.queuedBytes + s.unreadBytes + s.parcels.bytes))
 	queued := s.ShardsFor(s.queuedBytes)
 	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {
@@ -347,9 +350,9 @@ func affordableParity(k int, loss erasure.Loss) int {
 	return int(1.5*float64(k)/(1-loss.Clamp().Rate)) + 1 - k
 }
 
-// takeLive starts a payload with the queued pieces. The flight is nil if there are none.
+// takeLive starts a payload with the queued pieces and parcels. The flight is nil if there are none.
 func (s *liveLane) takeLive() (payload []byte, f *flight) {
-	if len(s.queue) == 0 {
+	if len(s.queue)+len(s.parcels.queue) == 0 {
 		return nil, nil
 	}
 	f = &flight{entries: make([]spans.Set, len(s.in))}
@@ -360,7 +363,7 @@ func (s *liveLane) takeLive() (payload []byte, f *flight) {
 		payload = appendPiece(payload, p)
 		f.entries[p.Stream] = f.entries[p.Stream].With(p.Range())
 	}
-	return payload, f
+	return s.parcels.take(payload, f, maxLiveShards*int(s.Size)), f
 }
 
 func (l *Links) damaged(err error) {

@@ -137,7 +137,7 @@ func (r *repairLane) sortGroups() {
 	slices.SortStableFunc(groups, byOrder)
 	// The links may not agree on the head, so it ends once reports must have shown it.
 	headShown := len(r.silences.Since(r.now()-2*r.roundTrip()-r.delay())) == 0
-	lapping, leastLap := r.outlook.Silent && r.policy.Idled, r.wholeWeave()
+	lapping, leastLap := r.outlook.Silent && r.backlog.policy.Idled, r.wholeWeave()
 	passes, older := 1<<bits.Len(uint(r.airtime(r.backlog.bulk)/max(r.delay(), longDelay)/2)), 0
 	for _, g := range groups {
 		if g.Fresh {
@@ -152,7 +152,7 @@ func (r *repairLane) sortGroups() {
 		if lapping {
 			g.order.pass = p.passOf(cell, passes)
 			ours := p.best() || p.has(cell, g.head) || r.backlog.bulk-older <= leastLap
-			g.Passed = !ours && r.long() && (cell/2+r.policy.Restarts)%lapsForAll != 0
+			g.Passed = !ours && r.long() && (cell/2+r.backlog.policy.Restarts)%lapsForAll != 0
 		} else if !g.taken && !p.has(cell, g.head) {
 			g.order.pass, g.order.newestFirst = 1, p.joint || !p.best()
 		}

@@ -8,13 +8,14 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 // A payload is what a stripe carries: records that each start with one of these tags, then zeros
-// as padding. Those from tagMeasurements to tagContactsVersion, and tagTally, complete the report that they follow.
+// as padding. Those from tagMeasurements to tagContactsVersion, tagTally and tagParcelReport complete the report that they follow.
 const (
 	tagEnd byte = iota
 	tagPiece
@@ -33,10 +34,13 @@ const (
 	tagAdviceChunk
 	tagTally
 	tagRoster
+	tagParcel
+	tagParcelReport
 )
 
 type payload struct {
 	pieces     []block.Piece
+	parcels    []parcel.Parcel
 	watermarks []StreamWatermark
 	reports    []*report
 	chunks     []chunk
@@ -61,6 +65,8 @@ func (m StreamWatermark) slot() int {
 }
 
 func appendPiece(dst []byte, p block.Piece) []byte { return p.Append(append(dst, tagPiece)) }
+
+func appendParcel(dst []byte, p parcel.Parcel) []byte { return p.Append(append(dst, tagParcel)) }
 
 // The flags of a watermark.
 const (
@@ -134,6 +140,12 @@ func readPayload(data []byte, founders int, written time.Duration) (payload, err
 			}
 			piece.Data, r.Rest = slices.Clone(piece.Data), rest
 			p.pieces = append(p.pieces, piece)
+		case tagParcel:
+			read := parcel.Read(r)
+			read.Body = slices.Clone(read.Body)
+			p.parcels = append(p.parcels, read)
+		case tagParcelReport:
+			p.lastReport(r).parcels = readParcelReport(r)
 		case tagWatermark:
 			p.watermarks = append(p.watermarks, readWatermark(r, outposts))
 		case tagReport:

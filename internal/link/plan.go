@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/spans"
-	"meridian.example/meridian/internal/link/kept"
 	"meridian.example/meridian/internal/link/policy"
 )
 
@@ -34,13 +33,7 @@ const (
 // plan cuts into groups all that the far end may lack, but for the entries whose stripes are counted on.
 func (r *repairLane) plan(now time.Duration) {
 	b, dark := &r.backlog, r.outlook.Dark
-	if !bytes.Equal(r.labels, b.labels) {
-		b.groups, b.labels, b.grid.Oversize = nil, r.labels, nil
-	}
-	// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
-	// a link that seems dark. One that is only unheard is probably lit, and joins them only to keep their number down.
-	joining := r.cutAt != r.policy.Restarts && (r.belief.outage() || len(b.groups) > kept.MaxGroups/2)
-	r.cutAt = r.policy.Restarts
+	joining := b.replan(r.labels, r.belief.outage())
 	if far := r.far(); far != nil && far.recovering && !r.labelled {
 		b.groups = nil
 		return // the far end would refuse unlabelled payloads, which would cost a round trip
@@ -63,13 +56,12 @@ func (r *repairLane) plan(now time.Duration) {
 	loose := b.loosen(func(g *sentGroup) bool {
 		// The oldest entries keep their cell, which would otherwise change with every entry that their stream gains.
 		oldest := g.cell.Partial() && g.layout != nil && g.cell.Entries().First <= r.farHolds(g.cell.Stream).Prefix()+1
-		begun := g.begun(dark) || r.outlook.Silent && g.begun(nil) // a silent link may be lit
-		return oldest || g.partlyKept() || begun && (g.Fresh && !joiningFresh || !g.Fresh && !joining)
+		return oldest || g.partlyKept() || r.mayHaveBegun(g) && (g.Fresh && !joiningFresh || !g.Fresh && !joining)
 	})
 	if r.long() && (!r.live.starved || r.live.overloaded) {
-		b.cut(wanted, fresh, min(freshBlocks, b.grid.Most), loose)
+		b.cutEntries(wanted, fresh, min(freshBlocks, b.grid.Most), loose)
 	}
-	b.cut(wanted, wanted, b.grid.Most, loose)
+	b.cutEntries(wanted, wanted, b.grid.Most, loose)
 	r.forgetLaps(now)
 	for _, g := range b.groups {
 		live := fresh[g.cell.Stream].CountIn(g.cell.Entries())
@@ -85,8 +77,13 @@ func (r *repairLane) plan(now time.Duration) {
 	b.count(1-r.loss().Rate, dark)
 	r.markPlain(wanted)
 	r.sortGroups()
-	r.policy.Look()
+	r.backlog.policy.Look()
 	r.live.makeWayFor(b)
+}
+
+// mayHaveBegun reports whether the far end may have any of a group. A silent link may be lit.
+func (r *repairLane) mayHaveBegun(g *sentGroup) bool {
+	return g.begun(r.outlook.Dark) || r.outlook.Silent && g.begun(nil)
 }
 
 // freshSince is when the oldest entries that count as live were made. What has waited through a blackout is backlog.
@@ -155,16 +152,19 @@ func (r *repairLane) repeats() policy.Repeats {
 // forgetLaps drops the flights of a long silence that no report could still show as on their way.
 func (r *repairLane) forgetLaps(now time.Duration) {
 	if tooOld := now - 2*max(r.delay(), farthest) - r.timing.slack; r.state == silent && r.entered < tooOld {
-		for _, g := range r.backlog.groups {
+		for _, g := range r.groups() {
 			g.Flights = slices.DeleteFunc(g.Flights, func(f *policy.Flight) bool { return f.Start >= r.entered && f.End < tooOld })
 		}
 	}
 }
 
 func (r *repairLane) sendable(g *sentGroup) bool {
-	stream := g.cell.Stream
-	return bytes.Equal(r.labels, r.backlog.labels) && r.maySend(stream) &&
-		r.held[stream].Covers(g.cell.Entries()) && !r.farHolds(stream).Covers(g.cell.Entries())
+	held := r.held[g.cell.Stream]
+	if g.cell.Parcels {
+		held = r.sendableParcels(g.cell.Route())
+	}
+	return bytes.Equal(r.labels, r.backlogOf(g).labels) && r.maySend(g.cell.Stream) &&
+		held.Covers(g.cell.Entries()) && !r.beyond(g.cell.Track).Covers(g.cell.Entries())
 }
 
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where a repair takes only

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/link/frame"
@@ -24,9 +25,9 @@ const (
 type repairLane struct {
 	*channel
 	live     *liveLane
-	backlog  backlog
+	backlog  backlog // of entries
+	parcels  backlog
 	timeline timeline
-	policy   policy.Policy
 	forecast policy.Forecast
 
 	job        *int // identifies the work on the build loop, if there is any
@@ -37,17 +38,29 @@ type repairLane struct {
 	restTill   time.Duration
 	lastReason policy.Reason
 	ahead      int // the queued runs that were chosen for being urgent
-	cutAt      int // policy.Restarts at the last plan
-	landedBy   *report
+	// neededRuns are the queued runs that entries need, and parcelRuns those of parcels.
+	neededRuns, parcelRuns int
+	parcelsOwed            float64 // shards, by their share of the link
+	landedBy               *report
 }
 
 // busy reports whether a backlog is filling the link. Copies of live entries do so only for moments.
 func (r *repairLane) busy() bool {
-	return r.paced.Runs.Load() > 0 && (r.backlog.bulk > r.runShards() || r.airtime(r.backlog.unsent) > r.timing.round)
+	return r.paced.Runs.Load() > 0 && (r.backlog.bulk > r.runShards() || r.airtime(r.backlog.unsent+r.parcels.unsent) > r.timing.round)
 }
 
+func (r *repairLane) backlogOf(g *sentGroup) *backlog {
+	if g.cell.Parcels {
+		return &r.parcels
+	}
+	return &r.backlog
+}
+
+// groups is those of both backlogs.
+func (r *repairLane) groups() []*sentGroup { return slices.Concat(r.backlog.groups, r.parcels.groups) }
+
 // forget drops every group, as when the far end has been restored.
-func (r *repairLane) forget() { r.backlog.groups, r.job = nil, nil }
+func (r *repairLane) forget() { r.backlog.groups, r.parcels.groups, r.job = nil, nil, nil }
 
 func (r *repairLane) runShards() int {
 	shards := min(max(int(runTicks*r.timing.tick/max(r.airtime(1), 1)), minRun), maxRun)
@@ -57,7 +70,7 @@ func (r *repairLane) runShards() int {
 // land gives the groups what a new report says of them.
 func (r *repairLane) land(now time.Duration) {
 	far := r.far()
-	if far == r.landedBy || far == nil || far.kept.age >= maxAge || len(r.backlog.groups) == 0 {
+	if far == r.landedBy || far == nil || far.kept.age >= maxAge || len(r.backlog.groups)+len(r.parcels.groups) == 0 {
 		return
 	}
 	landed := r.arrivedBy(far, now) - far.kept.age - 2*r.link.Jitter - r.timing.tick
@@ -66,7 +79,8 @@ func (r *repairLane) land(now time.Duration) {
 		landed -= h.lasted // the delay may have grown since, and what left later may yet arrive
 	}
 	r.landedBy = far
-	r.backlog.land(far, landed, r.long(), r.outlook.Dark)
+	r.backlog.land(far, r.beyond, landed, r.long(), r.outlook.Dark)
+	r.parcels.land(far, r.beyond, landed, r.long(), r.outlook.Dark)
 	r.backlog.swamped = r.backlog.swamped && h.lit // an outage may have cut a group short
 }
 
@@ -82,6 +96,7 @@ func (r *repairLane) feed(now time.Duration) {
 	}
 	if r.planDue {
 		r.planDue, r.urgentDue = false, true
+		r.planParcels(now)
 		r.plan(now)
 	}
 	runs, weave := int(r.paced.Runs.Load()), min(r.weave(), int(r.weaveShare.Limit()/runBytes))
@@ -89,16 +104,21 @@ func (r *repairLane) feed(now time.Duration) {
 		return
 	}
 	link := r.policyLink(weave, now)
-	choice := r.policy.Next(r.backlog.forPolicy(), link, now)
-	if r.lastReason, r.urgentDue = choice.Reason, choice.Ahead; choice.Reason == policy.Nothing || runs >= weave && !choice.Ahead {
+	b := &r.backlog
+	choice := b.policy.Next(b.forPolicy(), link, now)
+	r.lastReason, r.urgentDue = choice.Reason, choice.Ahead
+	if c, instead := r.parcelsInstead(choice, link, now); instead {
+		b, choice = &r.parcels, c
+	}
+	if choice.Reason == policy.Nothing || runs >= weave && !choice.Ahead {
 		return
 	}
 	r.paced.RunGap.Store(int64(r.runGap(link, now)))
-	switch g := r.backlog.groups[choice.Group]; {
-	case r.cutAt != r.policy.Restarts || !r.sendable(g):
+	switch g := b.groups[choice.Group]; {
+	case b.cutAt != b.policy.Restarts || !r.sendable(g):
 		r.planDue = true
 		r.feed(now)
-	case choice.Reason == policy.Extra && runs > 1: // it would slow the last runs that are needed
+	case choice.Reason == policy.Extra && runs > 1 && (g.cell.Parcels || runs-r.parcelRuns > 1): // it would slow the last runs that are needed
 	case g.layout == nil:
 		r.survey(g)
 	default:
@@ -133,7 +153,9 @@ func (r *repairLane) runGap(link *policy.Link, now time.Duration) time.Duration 
 func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ error)) {
 	job := new(int)
 	source := group.Source{Record: recordsOf(r.streams, g.plain), Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
-	r.job = job
+	if r.job = job; g.cell.Parcels {
+		source.Record = r.parcelsOf(g.cell.Route())
+	}
 	r.building.Post(func() {
 		then, err := work(source)
 		r.surveying.Hold(int64(cap(r.groupBuffer)))
@@ -143,7 +165,7 @@ func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ 
 			}
 			if r.job = nil; err == nil {
 				then()
-			} else if err = r.backlog.dropUnread(g, err); err != nil {
+			} else if err = r.backlogOf(g).dropUnread(g, err); err != nil {
 				r.damaged(err)
 			} else {
 				r.planDue = true
@@ -162,7 +184,7 @@ func (r *repairLane) survey(g *sentGroup) {
 			if far := r.far(); far != nil {
 				lacks = far.kept.byHash()(layout.Name)
 			}
-			r.backlog.surveyed(g, layout, lacks)
+			r.backlogOf(g).surveyed(g, layout, lacks)
 			g.unsure = g.partlyKept()
 		}, err
 	})
@@ -170,19 +192,32 @@ func (r *repairLane) survey(g *sentGroup) {
 
 // nextRun chooses the positions of a group's next shards. A position that arrives twice counts once.
 func (r *repairLane) nextRun(g *sentGroup, shards int) group.Run {
-	switch midLap := r.outlook.Silent && g.lap == r.policy.Restarts; {
+	restarts := r.backlogOf(g).policy.Restarts
+	switch midLap := r.outlook.Silent && g.lap == restarts; {
 	case g.unsure && g.partlyKept():
 		g.next, g.unsure = max(group.Elsewhere(r.part, r.Runtime.Uint64()), g.reached, g.next), false
 	case g.next > 0 && !midLap && !g.begun(r.outlook.Known) && r.now()-g.dataAt > r.delay():
 		g.next, g.reached, g.unsure = 0, max(g.reached, g.next), true // nothing is thought to have arrived, and data costs a tenth as much to make as parity
 	}
-	if g.lap = r.policy.Restarts; g.parityOnly {
+	if g.lap = restarts; g.parityOnly {
 		g.next = max(g.next, g.layout.Shards)
 	}
 	if g.next <= g.layout.Shards {
 		g.dataAt = r.now()
 	}
 	return g.layout.NextRun(g.next, shards, r.part)
+}
+
+// countRun notes that a run has joined the pacer's queue, or left it.
+func (r *repairLane) countRun(g *sentGroup, choice policy.Choice, change int) {
+	if choice.Ahead {
+		r.ahead += change
+	}
+	if g.cell.Parcels {
+		r.parcelRuns += change
+	} else if choice.Reason.Pressing() {
+		r.neededRuns += change
+	}
 }
 
 func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
@@ -194,14 +229,12 @@ func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Li
 			g.next, g.taken = run.First+run.Count, true
 			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}
 			st.Sent = func(left policy.Span, shards int) {
-				if f.Span, f.Shards = left, shards; choice.Ahead {
-					r.ahead--
-				}
+				f.Span, f.Shards = left, shards
+				r.countRun(g, choice, -1)
 				r.feed(r.now())
 			}
-			if choice.Ahead {
-				r.ahead++
-			}
+			r.countRun(g, choice, +1)
+			r.share(g, choice.Reason, run.Count)
 			if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
 				r.widenAim(st)
 			}

@@ -29,6 +29,7 @@ type report struct {
 	measured   bool // their measurements are known, as they are not in a report that a cursor kept
 	status     []byte
 	kept       keptReport       // it travels in a record of its own
+	parcels    parcelReport     // it travels in a record of its own
 	contacts   contacts.Version // of the committed plan; it travels in a record of its own
 }
 
@@ -63,7 +64,10 @@ func (r *report) newerThan(old *report) bool {
 }
 
 func (r *report) asPeerStatus() PeerStatus {
-	return PeerStatus{From: r.from, Rank: r.rank, Seq: r.seq, Recovering: r.recovering, Data: r.status, Holds: r.held}
+	return PeerStatus{
+		From: r.from, Rank: r.rank, Seq: r.seq, Recovering: r.recovering, Data: r.status, Holds: r.held,
+		Parcels: r.parcels.toItself(r.from).held, ParcelsClosing: r.parcels.closing,
+	}
 }
 
 func (r *report) inboundState(from entry.Outpost) (inboundState, bool) {

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -130,6 +131,7 @@ func (r *report) fit(n int) *report {
 // fit drops what a payload says of slots beyond the first n.
 func (p *payload) fit(n int) {
 	p.pieces = slices.DeleteFunc(p.pieces, func(piece block.Piece) bool { return int(piece.Stream) >= n })
+	p.parcels = slices.DeleteFunc(p.parcels, func(c parcel.Parcel) bool { return int(max(c.Stream, c.To)) >= n })
 	p.watermarks = slices.DeleteFunc(p.watermarks, func(m StreamWatermark) bool { return int(m.Stream) >= n })
 	p.advices = slices.DeleteFunc(p.advices, func(c advice.Chunk) bool { return len(c.Counts) > n })
 	p.reports = slices.DeleteFunc(p.reports, func(r *report) bool { return int(r.from) >= n })

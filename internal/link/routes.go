@@ -75,6 +75,8 @@ func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 // to an outpost with no lit link can still be ranked.
 const darkCost = 1000 * time.Hour
 
+const unreachable time.Duration = math.MaxInt64 / (4 * entry.MaxOutposts)
+
 // routes is the quickest paths, given which links are believed lit.
 type routes struct {
 	links   []network.Link
@@ -84,6 +86,7 @@ type routes struct {
 	light   distances    // if all links were lit
 	timed   []timedRoute // by index in links, or nil with no contact plan
 	roles   [][]role     // by index in links and then by origin, for this outpost's own links
+	hops    []*sender    // by destination, once nextHop has been asked
 }
 
 type distances [][]time.Duration
@@ -117,7 +120,6 @@ func (r *routes) linkCost(i int) time.Duration {
 }
 
 func (r *routes) shortest(n int, cost func(link int) time.Duration) distances {
-	const unreachable = math.MaxInt64 / (4 * entry.MaxOutposts)
 	d := make(distances, n)
 	for a := range d {
 		d[a] = make([]time.Duration, n)

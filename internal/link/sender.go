@@ -68,6 +68,7 @@ func (s *sender) openLanes() {
 	s.live = &liveLane{channel: s.channel}
 	s.repair = &repairLane{channel: s.channel, live: s.live, planDue: true}
 	s.repair.backlog = backlog{grid: group.Grid{Most: s.groupBlocksTo(s.link.To)}, shardSize: (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1}
+	s.repair.parcels = backlog{grid: group.Grid{Most: parcelBlocks}, shardSize: s.repair.backlog.shardSize}
 	s.live.busy = s.repair.busy
 }
 
@@ -93,7 +94,8 @@ func (s *sender) breakOff(now time.Duration) {
 		s.repair.job = nil
 	}
 	s.live.breakOff()
-	s.repair.policy.Interrupt()
+	s.repair.backlog.policy.Interrupt()
+	s.repair.parcels.policy.Interrupt()
 	s.repair.timeline, s.repair.restTill = timeline{}, 0
 }
 
@@ -114,6 +116,14 @@ func (s *channel) farHolds(stream entry.Outpost) spans.Set {
 		return far.held[stream]
 	}
 	return s.openings[stream]
+}
+
+// beyond is the numbers of a track that need not cross the link.
+func (s *channel) beyond(t group.Track) spans.Set {
+	if t.Parcels {
+		return s.parcelsBeyond(t.Route())
+	}
+	return s.farHolds(t.Stream)
 }
 
 // wanted reports whether the far end accepts a stream. An outpost accepts its own stream only

@@ -20,7 +20,7 @@ func tallyOf(r *report, held []spans.Set) (p tally) {
 		p.unlisted += uint64(listed.Size() - held[s].Size())
 	}
 	for _, g := range r.kept.groups {
-		if int(g.cell.Stream) < len(held) {
+		if int(g.cell.Stream) < len(held) && !g.cell.Parcels {
 			p.begun += uint64(g.share * float64(g.cell.Size()-held[g.cell.Stream].CountIn(g.cell.Entries())))
 		}
 	}

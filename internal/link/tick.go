@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
+	"meridian.example/meridian/internal/link/group"
 )
 
 // refreshHeld records which entries are committed, removes them from the inbox, and makes a new
@@ -15,9 +16,24 @@ func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
 	l.labels, l.labelled, l.withheld = h.Incarnations.appendLabels(nil, len(l.in)), h.Incarnations.labelled(), h.Withheld
 	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
 	l.usable = slices.DeleteFunc(slices.Clone(h.Watermarks), func(m StreamWatermark) bool { return m.Stream == l.Home })
-	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
-	l.announcer.hearReport(l.report(h, now), now)
-	l.keeper.view.Store(&keeperView{l.held, l.leading})
+	parcels := l.refreshParcels(h, now)
+	view := &keeperView{inventory: inventory{l.held, l.stock.held}, leading: l.leading, closings: h.Incarnations.Closings, reports: slices.Clone(l.announcer.reports)}
+	l.inbox.sweep(view.inventory, now-l.timing.commitTimeout)
+	l.announcer.hearReport(l.report(h, parcels, now), now)
+	l.keeper.view.Store(view)
+}
+
+// inventory is what an outpost holds of every track.
+type inventory struct {
+	entries []spans.Set // by stream
+	parcels routeSets
+}
+
+func (v inventory) of(t group.Track) spans.Set {
+	if t.Parcels {
+		return v.parcels.of(t.Route())
+	}
+	return v.entries[t.Stream]
 }
 
 // heldIn is the entries of each stream that are held, behind a gap too.
@@ -105,6 +121,7 @@ func (l *Links) tick() {
 	}
 	l.sendNotices(now)
 	l.floodOwnEntries(h, now)
+	l.floodOwnParcels(h, takingOver, now)
 	for _, s := range l.out {
 		s.sendBeacon(now)
 		s.live.flushLive(now)

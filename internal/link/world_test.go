@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -56,30 +57,35 @@ type world struct {
 	rate     float64          // entries a second, over all outposts
 	wordy    int              // how many times more bytes than usual its entries take, for their memos
 	moved    *network.Network // the network file, once it has changed
-	tap      func(network.LinkID, []byte)
-	tapTo    func(network.LinkID, network.Destination, []byte)
-	shortest int // shorter datagrams are lost
+	// If detailBytes is set, payments between outposts have details of that size, or one in rareDetails does.
+	detailBytes, rareDetails int
+	tap                      func(network.LinkID, []byte)
+	tapTo                    func(network.LinkID, network.Destination, []byte)
+	shortest                 int // shorter datagrams are lost
 }
 
 type outpost struct {
 	*world
-	id         entry.Outpost
-	holdings   Holdings
-	replicas   []*replica
-	leader     *replica
-	share      float64 // of the traffic
-	owed       float64
-	watermarks map[int]StreamWatermark
-	relayed    map[StreamWatermark]bool // every usable watermark of a neighbour that it has taken
-	statuses   map[entry.Outpost]PeerStatus
-	advices    []advice.Chunk
-	forks      int
-	skew       time.Duration // of its clock
-	stalled    bool          // it takes nothing in
-	births     []birth       // of its own entries
-	readable   []spans.Set   // by stream: all that is held, but for the blocks that wait behind a gap for their model
-	seen       []progress    // by stream: held and readable
-	usable     []progress    // by stream: held without a gap
+	id          entry.Outpost
+	holdings    Holdings
+	replicas    []*replica
+	leader      *replica
+	share       float64 // of the traffic
+	owed        float64
+	watermarks  map[int]StreamWatermark
+	relayed     map[StreamWatermark]bool // every usable watermark of a neighbour that it has taken
+	statuses    map[entry.Outpost]PeerStatus
+	advices     []advice.Chunk
+	parcels     routeSets // committed
+	parcelBytes int
+	forks       int
+	spareDisk   func() int64
+	skew        time.Duration // of its clock
+	stalled     bool          // it takes nothing in
+	births      []birth       // of its own entries
+	readable    []spans.Set   // by stream: all that is held, but for the blocks that wait behind a gap for their model
+	seen        []progress    // by stream: held and readable
+	usable      []progress    // by stream: held without a gap
 
 	mute         slots // the replicas whose datagrams are all lost
 	receiverDown bool
@@ -168,6 +174,12 @@ func (o *outpost) startOn(fs vfs.FS, slot network.Slot) *replica {
 		Damaged:   func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
 		AdoptContacts: o.adoptContacts,
+		SpareDisk: func() int64 {
+			if o.spareDisk == nil {
+				return math.MaxInt64
+			}
+			return o.spareDisk()
+		},
 	})}
 }
 
@@ -195,6 +207,9 @@ func (w *world) send(id network.LinkID, to network.Destination, datagram []byte)
 func (o *outpost) Holdings() *Holdings {
 	h := o.holdings
 	h.Status = o.withEntrance(h.Status)
+	if o.detailBytes > 0 {
+		h.Details = o.details()
+	}
 	if o.wordy > 1 {
 		h.Streams = wordyStreams{o.streams(), o.wordy}
 	}
@@ -263,6 +278,7 @@ func (o *outpost) commit(in Inbound) {
 			o.relayed[m] = true
 		}
 	}
+	o.commitParcels(in)
 	o.advices = append(o.advices, in.Advices...)
 	for _, n := range in.Statuses {
 		o.statuses[n.From] = n

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/status"
@@ -40,9 +41,11 @@ type backlogView struct {
 	lastClosing, heard, behind uint64
 	seconded                   entry.Number
 	confirmed                  []entry.Stamp
+	// parcels is by destination: how far it has this outpost's parcels without a gap.
+	parcels []entry.Number
 }
 
-// fill adds what is known to a step, with the chunks that the links have brought.
+// fill adds what is known to a step, with the chunks and parcels that the links have brought.
 func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
 	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
@@ -50,6 +53,12 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 		if step.Behind != 0 {
 			step.Confirmed = v.confirmed
 		}
+		if own.Roster.Leaving.Has(b.home) && own.Format >= ledger.Format7 {
+			step.Reported = v.parcels
+		}
+	}
+	if own.Format >= ledger.Format7 { // or else the links offer them again
+		step.Parcels = in.Parcels
 	}
 	for _, c := range in.Advices {
 		if c.Through > own.Final.Stamp {
@@ -68,11 +77,16 @@ func (b *backlogs) look() {
 	if len(own.Usable) != len(links.Network.Outposts) { // the roster is growing
 		return
 	}
-	v := &backlogView{lastClosing: own.Closings.ID(), confirmed: make([]entry.Stamp, len(own.Usable))}
+	v := &backlogView{lastClosing: own.Closings.ID(), confirmed: make([]entry.Stamp, len(own.Usable)), parcels: make([]entry.Number, len(own.Usable))}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From
 		if v.heard |= 1 << from; heard.Peer.Recovering || (own.Roster.Vacant | own.Roster.Left).Has(from) {
 			continue
+		}
+		for _, held := range heard.Peer.Parcels {
+			if held.Stream == b.home && heard.Peer.ParcelsClosing == v.lastClosing {
+				v.parcels[from] = spans.Set(held.Numbers).Prefix()
+			}
 		}
 		// A report that has outlasted a restart has no status. It may be the last before weeks of darkness.
 		if peer, err := b.readStatus(heard.Peer.Data, len(own.Usable)); err == nil {

@@ -261,6 +261,9 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	for _, p := range step.Pieces {
 		size += len(p.Data)
 	}
+	for _, p := range in.Parcels {
+		size += len(p.Body)
+	}
 	s.full = size > stepBytes/2
 	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.

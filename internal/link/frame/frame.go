@@ -155,7 +155,7 @@ func (s *Sealer) Seal(shard Shard) []byte {
 	if s.aead == nil || s.secret != secrets[0] {
 		s.secret, s.aead = secrets[0], s.key.session(secrets[0], s.session)
 	}
-	d, open, nonce := make([]byte, 0, max(Overhead, GroupOverhead+group.PartialBytes)+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
+	d, open, nonce := make([]byte, 0, max(Overhead, GroupOverhead-group.NameBytes+group.MostNameBytes)+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
 	if shard.Lane == Group {
 		open, s.shorts = shortBytes, s.shorts+1
 		d = binary.LittleEndian.AppendUint32(append(d, shortVersion, byte(s.key.Link.From), byte(s.session)), s.counter)

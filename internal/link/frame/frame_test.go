@@ -21,7 +21,7 @@ import (
 var (
 	key        = Key{Network: "test", Link: network.LinkID{From: 1, To: 2}, Secrets: Only([32]byte{3})}
 	shard      = Shard{Lane: Backlog, Stripe: 5, Index: 6, Data: 7, Parity: 8, Bytes: []byte("payments")}
-	groupShard = Shard{Lane: Group, Index: 6, Group: group.Name{Cell: group.Cell{Stream: 1, Middle: 4}, Shards: 7, Hash: 9}, Bytes: []byte("payments")}
+	groupShard = Shard{Lane: Group, Index: 6, Group: group.Name{Cell: group.Cell{Track: group.Track{Stream: 1}, Middle: 4}, Shards: 7, Hash: 9}, Bytes: []byte("payments")}
 	prior      = erasure.Loss{Rate: 0.02}
 )
 

@@ -17,9 +17,9 @@ import (
 
 func TestCutTakesTheLargestAlignedCells(t *testing.T) {
 	entries := spans.Set{{First: 3*block.Size - 7, Last: 41*block.Size + 9}}
-	grid := Grid{Most: 16, Oversize: map[Cell]bool{{Stream: 1, Middle: 2*32 + 8}: true}}
+	grid := Grid{Most: 16, Oversize: map[Cell]bool{{Track: Track{Stream: 1}, Middle: 2*32 + 8}: true}}
 	var got [][2]int
-	for _, c := range grid.Cut(1, entries) {
+	for _, c := range grid.Cut(Track{Stream: 1}, entries) {
 		got = append(got, [2]int{int(block.Of(c.Entries().First)), c.Blocks()})
 	}
 	if want := [][2]int{{2, 1}, {3, 1}, {4, 4}, {8, 8}, {16, 16}, {32, 4}, {36, 4}, {40, 1}, {41, 1}}; !slices.Equal(got, want) {
@@ -86,7 +86,7 @@ func TestEveryEntryHasACellHoweverLargeItsBlock(t *testing.T) {
 	const size = block.Size
 	grid := Grid{Most: 4, Oversize: map[Cell]bool{{Middle: 4}: true, {Middle: 2}: true, {Middle: 9}: true}}
 	var got []entry.Range
-	for _, c := range slices.Concat(grid.Cut(0, spans.Set{{First: 1, Last: 4 * size}}), grid.Cut(0, spans.Set{{First: 4 * size, Last: 5*size + 7}})) {
+	for _, c := range slices.Concat(grid.Cut(Track{}, spans.Set{{First: 1, Last: 4 * size}}), grid.Cut(Track{}, spans.Set{{First: 4 * size, Last: 5*size + 7}})) {
 		name := Name{Cell: c, Shards: MaxShards, Hash: 9}
 		if read, rest, ok := ReadName(name.Append(nil)); read != name || len(rest) > 0 || !ok {
 			t.Errorf("%+v is read as %+v", name, read)

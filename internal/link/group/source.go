@@ -44,10 +44,7 @@ type record struct {
 
 // Survey reads the group in a cell.
 func (s Source) Survey(c Cell) (*Layout, error) {
-	l, data, all := &Layout{}, (*s.Buffer)[:0], c.Entries()
-	if l.shardSize = s.ShardSize; c.Partial() {
-		l.shardSize -= PartialBytes
-	}
+	l, data, all := &Layout{shardSize: s.ShardSize - c.extraBytes()}, (*s.Buffer)[:0], c.Entries()
 	for next := all.First; next <= all.Last; next++ {
 		l.records = append(l.records, record{next, len(data)})
 		var err error
@@ -59,7 +56,7 @@ func (s Source) Survey(c Cell) (*Layout, error) {
 		}
 	}
 	l.records = append(l.records, record{all.Last + 1, len(data)})
-	if c.Partial() { // a few entries need no full datagrams
+	if c.Partial() || c.Parcels { // a few entries or details need no full datagrams
 		l.shardSize = min(l.shardSize, (len(data)+len(s.Trailer)+1)&^1)
 	}
 	data = s.finish(data, 0, l.shardSize)
