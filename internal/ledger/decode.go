@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/ledger/told"
 )
 
 // command is a command as read from the log. It is read whole before any of it
@@ -21,6 +22,7 @@ type command struct {
 	reading entry.Time
 	inDoubt bool
 	body    []byte
+	told    *told.Verdicts
 
 	// One of these is set, by kind.
 	batches []request.LoggedBatch
@@ -38,6 +40,7 @@ func readHeader(data []byte) (c command, err error) {
 	if c.body = r.Rest; c.format >= Format5 {
 		c.kind, c.inDoubt = c.kind&^formats.InDoubt, c.kind&formats.InDoubt != 0
 	}
+	c.readTold(&r)
 	return c, r.Err()
 }
 

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
+	"meridian.example/meridian/internal/ledger/told"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -17,6 +18,8 @@ type commandReader struct {
 	streams.Membership
 	loop loop.Loop
 	keys *keys.Store
+	// told has the verdicts of the command that is being applied.
+	told *told.Verdicts
 
 	mu sync.Mutex
 	// expected has the large commands after current, which is the last one read.
@@ -71,7 +74,8 @@ func (r *commandReader) readAhead() {
 }
 
 // read gives a command, which is valid until the next call.
-func (r *commandReader) read(index uint64, data []byte) (command, error) {
+func (r *commandReader) read(index uint64, data []byte) (c command, _ error) {
+	defer r.heed(&c)
 	r.mu.Lock()
 	r.current = index
 	due, ahead := len(r.expected) > 0 && r.expected[0].index <= index, r.ahead

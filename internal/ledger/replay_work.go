@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -11,11 +14,14 @@ const storedBytesPerWork, memoBytesPerWork = 64, 512
 
 // findNamed is Named for a command. It counts what a replay would spend, which has no block in its cache.
 func (l *Ledger) findNamed(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
-	e, spendable, err := l.Named(id)
+	e, spendable, err := l.namedOrTold(id)
 	if err != nil || e.Stamp == 0 {
 		return e, spendable, err
 	}
 	stored, err := l.streams.View.DecodedToGet(id.Stream, id.Number)
+	if errors.Is(err, disk.ErrCold) { // a replay would be told the entry too
+		return e, spendable, nil
+	}
 	if stored > 0 { // memos that repeat take few stored bytes, so this one's length stands for its block's
 		l.work += stored/storedBytesPerWork + block.Size*len(e.Memo)/memoBytesPerWork
 	}

@@ -98,6 +98,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.mu.Lock()
 	encodeAccounts, thawAccounts := l.freezeAccounts()
 	streams, keys := l.streams.Store.Checkpoint(), l.keys.Checkpoint()
+	streams.Settle(l.settled(step))
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog := *l.batches.KeyLog

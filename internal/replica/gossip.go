@@ -41,6 +41,8 @@ type gossip struct {
 	surveyed  atomic.Pointer[status.Member]
 	unreached atomic.Uint64
 	growth    growth
+	// vaultHolds is raftgroup.Holders' Vault, as last heard.
+	vaultHolds atomic.Bool
 
 	mu     sync.Mutex
 	latest []status.Member
@@ -97,6 +99,7 @@ func (g *gossip) Self() status.Member {
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.clock.vote(), g.reporter.TellHearing(), g.unreached.Load()
 	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.reporter.Standstill(), g.vault.report(), g.keys.report(), raft.LogPaused
+	s.Cold = status.Cold{Lacking: raft.Lacking, Stuck: raft.Stuck}
 	return s
 }
 
@@ -122,7 +125,9 @@ func (g *gossip) record(s status.Member) {
 	g.mu.Lock()
 	g.latest[s.Slot] = s
 	g.mu.Unlock()
-	g.space.update(g.All(), new(g.group.Status()))
+	all := g.All()
+	g.space.update(all, new(g.group.Status()))
+	g.vaultHolds.Store(vaultHolds(all))
 }
 
 // All describes the outpost's replicas, and this one in any case.

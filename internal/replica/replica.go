@@ -261,6 +261,8 @@ func (r *Replica) fail(err error) {
 	switch {
 	case errors.Is(err, disk.ErrCorrupt):
 		r.group.rebuild(err)
+	case errors.Is(err, disk.ErrCold):
+		r.Group().Missed(err)
 	case raftgroup.UnreadableFile(err) != "":
 		r.Group().ReadFailed(err, true)
 	default:

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/replica/status"
 )
@@ -83,12 +84,13 @@ func Start(c Config) (*Replica, error) {
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
+	files := cold.Over(c.FS)
 	founders, joined := ledger.Founding(c.Network, c.Home)
 	machine := &machine{
 		state: state, atlas: here.atlas, apply: apply, log: c.Log, onGivenUp: c.OnGivenUp,
 		newcomers: &newcomers{save: c.SaveNewcomers, log: c.Log, saved: slices.Clone(c.Newcomers)},
 		config: ledger.Config{
-			FS: c.FS, Names: founders, Joined: joined, Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
+			FS: files, Names: founders, Joined: joined, Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
 			Founded: ledger.Format(c.Network.Format), Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
@@ -101,6 +103,7 @@ func Start(c Config) (*Replica, error) {
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnColdStart: r.vault.doubt, OnFatal: c.OnFatal,
+		Cold: files, VaultHolds: r.gossip.vaultHolds.Load, Buildings: c.buildings,
 		ReadVault:          r.vault.readPart(),
 		SumsExtents:        func() bool { return state.format() >= ledger.Format7 },
 		FoundedBeforeLeaps: ledger.Format(c.Network.Format) < ledger.Format5,

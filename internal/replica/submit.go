@@ -2,7 +2,10 @@ package replica
 
 import (
 	"cmp"
+	"errors"
+	"time"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -13,6 +16,11 @@ func (r *Replica) Overloaded() bool { return r.proposer.full() }
 
 // SubmitAsync settles a batch, or says why it couldn't. It keeps no reference to b.
 func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error)) {
+	r.submitUntil(b, 0, done)
+}
+
+// submitUntil waits for cold data until some time, which is 0 before the first wait.
+func (r *Replica) submitUntil(b *ledger.Batch, until time.Duration, done func(ledger.Receipt, error)) {
 	err := cmp.Or(r.admit(isUrgent(b)), r.checkIncarnation(b.Incarnation))
 	var proposal *ledger.Proposal
 	if err == nil {
@@ -21,9 +29,13 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	if l := r.ledger.Load(); err == nil && proposal.HasDetails() && r.proposer.state.format() < ledger.Format7 { // no command could hold it
 		err = ledger.ErrDetailsNotUpgraded
 	} else if err == nil && l != nil && proposal.Size() > 0 {
-		proposal, err = l.StopOldBatch(b, proposal)
+		if proposal, err = l.StopOldBatch(b, proposal); err == nil {
+			err = r.foretell(l, b, proposal)
+		}
 	}
 	switch {
+	case errors.Is(err, disk.ErrCold):
+		r.submitOnceFetched(b, err, cmp.Or(until, r.proposer.now()+ColdPatience), done)
 	case err != nil:
 		done(ledger.Receipt{}, err)
 	case proposal.Size() == 0:
@@ -34,6 +46,7 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 }
 
 func (r *Replica) submit(p *ledger.Proposal, prompt, urgent bool, done func(ledger.Receipt, error)) {
+	done = unknownIfCold(done)
 	if p.Size() < leastSharedBytes {
 		r.proposer.submit(p, prompt, urgent, done)
 	} else {

@@ -187,7 +187,7 @@ func (v *vaulting) View() vault.View {
 	s := l.Summary()
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
-		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5,
+		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Filling: g.Holders.Filling != 0,
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

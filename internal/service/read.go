@@ -64,7 +64,11 @@ func (s *reading) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 
 // confirmed runs f, and gives its result once a majority is known to share the state that it saw (R13).
 func confirmed[T any](ctx context.Context, s *reading, l *ledger.Ledger, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
-	result, err := f(l)
+	var result T
+	err := s.node.WithCold(ctx, func() (err error) {
+		result, err = f(l)
+		return err
+	})
 	if err != nil && !errors.As(err, new(*rpc.Problem)) {
 		err = s.node.Check(err)
 	}

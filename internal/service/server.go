@@ -61,6 +61,7 @@ type Node interface {
 	Read(context.Context) (*ledger.Ledger, error)
 	Inspect(context.Context) (*ledger.Ledger, error)
 	Confirm(context.Context, *ledger.Ledger) error
+	WithCold(ctx context.Context, read func() error) error
 	Check(error) error
 	Watches() *watch.Index
 	revocations

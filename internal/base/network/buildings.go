@@ -71,3 +71,11 @@ func (o Outpost) checkBuildings() error {
 	}
 	return nil
 }
+
+// ByBuilding gives the slots of each of the Buildings.
+func (o Outpost) ByBuilding() (all []SlotSet) {
+	for _, name := range o.Buildings() {
+		all = append(all, o.In(name))
+	}
+	return all
+}

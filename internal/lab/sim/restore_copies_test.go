@@ -37,7 +37,7 @@ type seen struct {
 func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 	const scratch = "/scratch"
 	w, fs, ctx := m.w, m.copyDisk(), context.Background()
-	set := copies.Set{FS: fs, Home: m.Home, Scratch: scratch, Discarded: func(name string) bool { return slices.Contains(s.discard, name) }}
+	set := copies.Set{FS: fs, Home: m.Home, Scratch: scratch, LeavesCold: true, Discarded: func(name string) bool { return slices.Contains(s.discard, name) }}
 	set.Count = func(dir string) (counts []entry.Number, err error) {
 		w.Must(fs.RemoveAll(scratch + "/counted"))
 		_, err = raftgroup.Salvage(fs, dir, scratch+"/counted")

@@ -47,6 +47,8 @@ type Variant struct {
 	Shops bool
 	// LongTexts has them send the longest memos and names.
 	LongTexts bool
+	// Cold begins a storm with a history that is long enough to have cold files, which are slow to fetch.
+	Cold bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

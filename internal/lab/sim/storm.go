@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 )
 
 // Storm is the state of the faults in one run.
@@ -22,6 +23,8 @@ type Storm struct {
 	changes *rand.Rand // for changeLinks
 	// resizing has the outposts that may be about to have one replica less than they have machines.
 	resizing map[entry.Outpost]bool
+	// old has batches from before the first fault.
+	old []*ledger.Batch
 	// beforeFinish, if set, runs once all is healed.
 	beforeFinish func()
 }
@@ -61,7 +64,12 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if v.Banks {
 		w.AddBanks(false)
 	}
-	w.Heal()
+	if v.Cold {
+		w.makeFilesCold(pick[int64](sim, 4<<10, 32<<10, 0))
+	}
+	if w.Heal(); v.Cold {
+		s.old = w.age(w.anyOutpost(), 20)
+	}
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.Watch()
 	for range pick(sim, 0, 0, 1, 2) { // before any outpost has a reading

@@ -78,6 +78,8 @@ type World struct {
 	// supervised restarts a replica that halts on an injected error. It can take
 	// a moment to halt, so one that was hit just before the end would stay down.
 	supervised bool
+	// coldStops counts how often a replica has closed because a command needed cold data that it lacked.
+	coldStops int
 	// started says that the machines have been started once.
 	started bool
 	// joiner, if set, is a machine that is being added to its outpost, and that the test knows nothing of.

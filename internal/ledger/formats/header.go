@@ -20,6 +20,9 @@ const (
 // InDoubt is added to the kind of a command whose reading may be behind the true time, from V5 on.
 const InDoubt = 0x80
 
+// Told is added to the kind of a command of batches that begins with the leader's verdicts on cold data, from V7 on.
+const Told = 0x40
+
 // Header begins a command: its format, its kind and the leader's clock reading.
 // It writes no format below Floor, so the first new command raises older data to that.
 func Header(format Format, kind byte, reading entry.Time, size int) []byte {

@@ -1,10 +1,12 @@
 package paying
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/banking"
@@ -83,7 +85,9 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 		}
 		*ba.Work += request.Work * len(t.batch.Rows)
 		if proposals != nil {
-			if err := ba.deliver(proposals[i]); err != nil {
+			if err := ba.deliver(proposals[i]); errors.Is(err, disk.ErrCold) { // the state is sound, and a retry gets the answers
+				proposals[i].Err = err
+			} else if err != nil {
 				return err
 			}
 		}

@@ -13,16 +13,23 @@ import (
 // Named gives the entry that a request names, or the zero Entry, and whether its payee here can spend it. The caller holds the lock.
 func (qs *Queries) Named(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
 	at := qs.moment()
-	at.released = qs.dated.Reach() // an answer goes by the entries, and not by what reads show
 	if int(id.Stream) >= at.view.Streams() || at.closings.Name(id.Stream, id.Number) != id {
 		return entry.Entry{}, false, nil
 	}
 	e, _, err := at.view.Get(id.Stream, id.Number)
+	e, spendable = qs.NamedAs(id, e)
+	return e, spendable, err
+}
+
+// NamedAs is Named for a caller that has the entry as its stream does.
+func (qs *Queries) NamedAs(id entry.ID, e entry.Entry) (_ entry.Entry, spendable bool) {
+	at := qs.moment()
+	at.released = qs.dated.Reach() // an answer goes by the entries, and not by what reads show
 	if e.Kind == entry.Payment && e.To.Home() == qs.Home && qs.accounts.Known(e.To) != nil {
 		at.cleared = qs.clearedFor(e.To)
 	}
 	row := at.row(id.Stream, id.Number, e)
-	return row.Entry, row.State >= StateSpendable && !row.Unreleased, err
+	return row.Entry, row.State >= StateSpendable && !row.Unreleased
 }
 
 // Sequels is what this outpost's later entries have done about a hold or a payment.

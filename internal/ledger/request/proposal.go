@@ -20,6 +20,8 @@ type Proposal struct {
 	Done func()
 	// NotAfter is the batch's.
 	NotAfter entry.Time
+	// Told has the leader's verdicts on cold data, which need V7. See package told.
+	Told []byte
 
 	encoded []byte
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
@@ -233,11 +235,16 @@ func (ps Proposals) Fail(err error) {
 
 // Command encodes the batches as one command.
 func (ps Proposals) Command(format formats.Format, reading entry.Time) []byte {
-	size := 0
+	size, told := 0, []byte(nil)
 	for _, p := range ps {
-		size += p.Size()
+		size, told = size+p.Size(), append(told, p.Told...)
 	}
-	buf := formats.Header(format, formats.BatchesCommand, reading, size)
+	var buf []byte
+	if len(told) > 0 && format >= formats.V7 {
+		buf = wire.Bytes(formats.Header(format, formats.BatchesCommand|formats.Told, reading, len(told)+size), told)
+	} else {
+		buf = formats.Header(format, formats.BatchesCommand, reading, size)
+	}
 	for _, p := range ps {
 		buf = p.append(buf, format)
 	}

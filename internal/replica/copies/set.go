@@ -16,6 +16,8 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -32,6 +34,9 @@ type Set struct {
 	// LeavesVault says that the restored outpost will have another vault than the one that is read.
 	LeavesVault bool
 
+	// LeavesCold lets the chosen copy go without the cold files that the restored replicas can read from their vault.
+	LeavesCold bool
+
 	// Unread says that a copy which can't be read has kept others from being added.
 	Unread bool
 
@@ -43,14 +48,16 @@ type Set struct {
 	laid   int
 	// ends is how far the vault went that the restored outpost will use, so that it can tell if that gains more. It is nil unless that vault was read.
 	ends shipping.Ends
+	// kept is that vault.
+	kept *vault.Vault
 }
 
 // source is where a copy is.
 type source struct {
-	// dir has its snapshot and its log. If it comes from a vault, dir has its files only once whole is set.
-	dir   string
-	vault *vault.Vault
-	whole bool
+	// dir has its snapshot and its log. If it comes from a vault, dir has its files only once whole is set, and lacks cold ones if hot is too.
+	dir        string
+	vault      *vault.Vault
+	whole, hot bool
 	// lineage is nil for a backup that an earlier release wrote.
 	lineage *uint64
 }
@@ -129,6 +136,7 @@ func PartName(whole string, lineage uint64) string {
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	lineages, err := v.Lineages()
 	if err == nil && name == VaultName && !s.LeavesVault {
+		s.kept = v
 		s.ends, err = v.Ends()
 	}
 	if err != nil {
@@ -159,7 +167,9 @@ func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error)
 	s.laid++
 	from.dir = s.FS.PathJoin(s.Scratch, strconv.Itoa(s.laid))
 	read := from.vault.LayLog
-	if from.whole {
+	if from.hot {
+		read = from.vault.LayHot
+	} else if from.whole {
 		read = from.vault.Lay
 	}
 	laid, err := read(ctx, *from.lineage, s.FS, from.dir)
@@ -203,10 +213,10 @@ func (s *Set) Choose(ctx context.Context) (Choice, error) {
 		}
 		c := needed[0]
 		switch from := s.sources[c]; {
-		case from.vault != nil && !from.whole:
+		case from.vault != nil && (!from.whole || from.hot && choice.Copy == nil):
 			// Its files may turn out to be damaged, so the choice is made again with what there really is.
 			s.All = slices.DeleteFunc(s.All, func(other *Copy) bool { return other == c })
-			_, err = s.lay(ctx, c.Name, &source{vault: from.vault, lineage: from.lineage, whole: true})
+			_, err = s.lay(ctx, c.Name, &source{vault: from.vault, lineage: from.lineage, whole: true, hot: choice.Copy != nil && s.mayLeaveCold()})
 			slices.SortStableFunc(s.All, func(a, b *Copy) int { return s.wholeFirst(a) - s.wholeFirst(b) })
 		case choice.Copy != nil:
 			return choice, nil
@@ -217,6 +227,30 @@ func (s *Set) Choose(ctx context.Context) (Choice, error) {
 			return Choice{}, &Unreadable{c.Name, err}
 		}
 	}
+}
+
+// mayLeaveCold reports whether every copy is in the vault that the outpost keeps. Damage to a cold file
+// would then show only later, but no other copy could have been chosen in its place.
+func (s *Set) mayLeaveCold() bool {
+	for _, from := range s.sources {
+		if from.dir != "" && from.vault != s.kept {
+			return false
+		}
+	}
+	return s.LeavesCold && s.kept != nil
+}
+
+// coldSources are the copies that may have what a replica that was filling in its cold files still lacked.
+func (s *Set) coldSources() (all []cold.Source) {
+	for _, c := range s.All {
+		switch from := s.sources[c]; {
+		case from.vault != nil:
+			all = append(all, from.vault.Parts(*from.lineage).Read)
+		case from.dir != "":
+			all = append(all, func(p transfer.Part) []byte { return raftgroup.ReadPart(s.FS, from.dir, p) })
+		}
+	}
+	return all
 }
 
 // wholeFirst orders copies so that, of two that are equal, the one that has been read already is chosen.
@@ -270,6 +304,6 @@ func (s *Set) Restore(choice Choice, dir string, slot network.Slot, listed netwo
 	from := s.sources[choice.Copy]
 	return raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
 		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: listed.End(), Vacant: ^listed, Lineage: uint64(restore.Life),
-		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command,
+		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command, Sources: s.coldSources(),
 	})
 }

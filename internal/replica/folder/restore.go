@@ -284,7 +284,7 @@ func (s *Copies) Restore(ctx context.Context, choice copies.Choice, command ledg
 	r := s.replica
 	return replaceData(vfs.Default, r.DataDir, func(dir string) error {
 		err := s.Set.Restore(choice, dir, r.Slot, r.Outpost().Listed(), command)
-		if errors.Is(err, disk.ErrCorrupt) || raftgroup.UnreadableFile(err) != "" {
+		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrCold) || raftgroup.UnreadableFile(err) != "" {
 			return &copies.Unreadable{Name: choice.Name, Err: err}
 		} else if err != nil {
 			return err

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
@@ -107,4 +109,21 @@ func (n *Node) AwaitVault(ctx context.Context) string {
 // AcceptClock is AcceptClockAsync, blocking.
 func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, error) {
 	return await(ctx, n, replica.ErrUnknown, func(done func(entry.Time, error)) { n.AcceptClockAsync(by, done) })
+}
+
+// WithCold runs a read again each time that the old data which it lacked has been fetched, for a few seconds at most (R28).
+func (n *Node) WithCold(ctx context.Context, read func() error) error {
+	err := read()
+	if !errors.Is(err, disk.ErrCold) {
+		return err
+	}
+	for until := time.Now().Add(replica.ColdPatience); errors.Is(err, disk.ErrCold); err = read() {
+		again, _ := await(ctx, n, replica.ErrUnavailable, func(done func(bool, error)) {
+			n.AwaitColdAsync(err, time.Until(until), func(again bool) { done(again, nil) })
+		})
+		if !again {
+			break
+		}
+	}
+	return err
 }

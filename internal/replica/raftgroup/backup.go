@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -67,6 +68,8 @@ type Restoration struct {
 	Mark []byte
 	// Doubt, unless it is 0, is the first entry that may not have been committed, whatever From says.
 	Doubt uint64
+	// Sources have what From lacks of its cold files, if its replica was still filling those in. A copy that is taken may go on lacking them.
+	Sources []cold.Source
 	// Take moves the snapshot's files out of From, unread, where they would be checked and copied. It is for a copy that was just made on the same disk.
 	Take bool
 }
@@ -89,7 +92,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range network.Slotted(ms) {
 		ms[slot].learner, ms[slot].vacant = slot != r.Slot, r.Vacant.Has(slot)
 	}
-	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take}
+	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take, sources: r.Sources}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
@@ -113,8 +116,9 @@ func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) e
 type copying struct {
 	wholeLog bool
 	// asItIs takes a log that lacks its end, for a copy that is only read.
-	asItIs bool
-	take   bool
+	asItIs  bool
+	take    bool
+	sources []cold.Source
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
 	doubt       uint64
@@ -138,7 +142,12 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	files, err := transfer.Pin(from.fs, from.state(s.generation), s.files)
+	lacked, err := cold.Lacked(from.fs, from.state(s.generation), s.files)
+	if err != nil {
+		return 0, err
+	}
+	_, whole := transfer.Split(s.files, lacked)
+	files, err := transfer.Pin(from.fs, from.state(s.generation), whole)
 	if err != nil {
 		return 0, err
 	}
@@ -154,6 +163,9 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 		err = to.fs.Rename(from.state(s.generation), to.state(0))
 	} else {
 		err = files.CopyTo(to.fs, to.state(0))
+		for i := 0; err == nil && i < len(lacked); i++ {
+			err = cold.Complete(from.fs, from.state(s.generation), to.state(0), lacked[i], c.sources)
+		}
 	}
 	if err != nil {
 		return 0, err

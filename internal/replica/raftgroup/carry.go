@@ -2,14 +2,17 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -24,6 +27,15 @@ func LineageOf(fs vfs.FS, dir string) (uint64, error) {
 		return 0, err
 	}
 	return in.Uint(), nil
+}
+
+// ReadPart gives what a stopped replica's folder has of part of a file, right or wrong.
+func ReadPart(fs vfs.FS, dir string, p transfer.Part) []byte {
+	states, _ := folder{fs, dir}.states()
+	if len(states) == 0 {
+		return nil
+	}
+	return transfer.ReadPart(fs, states[0], p, nil)
 }
 
 // HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.
@@ -59,6 +71,9 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 	s, err := h.describe()
 	if err != nil {
 		return nil, err
+	}
+	if lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files); len(lacked) > 0 {
+		return nil, fmt.Errorf("%w: this replica is still fetching the history; use another, or wait until `meridian status` no longer says so", disk.ErrCold)
 	}
 	for _, file := range s.files {
 		content, err := fs.Open(fs.PathJoin(f.state(s.generation), file.Name))
@@ -181,18 +196,40 @@ func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
 	return l.log.Append(record)
 }
 
-// Finish ends the copy with the content of a HeldSnapshot's Description.
-func (l *Layer) Finish(description []byte) error {
+func (l *Layer) decode(description []byte) (*stored, error) {
 	content, err := disk.Unseal("the snapshot", description)
 	if err == nil {
-		err = checkVersion("the snapshot", content[0], extentsVersion)
+		err = checkVersion("the snapshot", content[0], coldVersion)
 	}
 	if err != nil {
-		return errors.Join(err, l.Abandon())
+		return nil, err
 	}
 	s, err := decodeSnapshot(content[0], &wire.Reader{Rest: content[1:]})
 	if err != nil || s.point != l.log.Base() {
-		return errors.Join(disk.Corruptf("the snapshot is malformed"), l.Abandon())
+		return nil, disk.Corruptf("the snapshot is malformed")
+	}
+	return s, nil
+}
+
+// Defer leaves out those of a Description's cold files that may accepts, and names them. The replica that is restored from the copy fetches them.
+func (l *Layer) Defer(description []byte, may func(disk.File) bool) (left map[string]bool, _ error) {
+	s, err := l.decode(description)
+	if err != nil {
+		return nil, err
+	}
+	left = map[string]bool{}
+	later := slices.DeleteFunc(s.files, func(f transfer.File) bool { return !f.MayWait() || !may(f.File) })
+	for _, f := range later {
+		left[f.Name] = true
+	}
+	return left, errors.Join(disk.MakeDir(l.to.fs, l.to.state(0)), cold.Defer(l.to.fs, l.to.state(0), later))
+}
+
+// Finish ends the copy with the content of a HeldSnapshot's Description.
+func (l *Layer) Finish(description []byte) error {
+	s, err := l.decode(description)
+	if err != nil {
+		return errors.Join(err, l.Abandon())
 	}
 	s.generation = 0
 	if err := errors.Join(l.log.Close(), disk.MakeDir(l.to.fs, l.to.state(0))); err != nil {

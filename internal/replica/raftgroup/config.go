@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -59,7 +60,8 @@ type Committed struct {
 }
 
 // Machine is the replicated state machine. It is called on Config.ApplyLoop.
-// An error that wraps disk.ErrCorrupt makes the replica mend the file or rejoin, and any other is fatal.
+// An error that wraps disk.ErrCorrupt makes the replica mend the file or rejoin. A disk.ColdRead makes it fetch those bytes and start again.
+// Any other is fatal.
 type Machine interface {
 	// Open is called at start, after a snapshot is installed and after
 	// rejoining. dir exists. snap is nil at genesis.
@@ -147,6 +149,11 @@ type Config struct {
 	SumsExtents func() bool
 	// ReadVault, if set, must call done once, on any goroutine, with what the vault has of a lineage's file, if anything. It must not block.
 	ReadVault func(lineage uint64, p transfer.Part, done func([]byte))
+	// Cold is FS as the machine sees it. It may be nil if no file of a snapshot is ever Cold.
+	Cold *cold.FS
+	// VaultHolds, if set, is Holders.Vault. Buildings, if set, gives the slots of each building. Neither may block.
+	VaultHolds func() bool
+	Buildings  func() []network.SlotSet
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)
@@ -169,6 +176,8 @@ type Options struct {
 	// Snapshots are copied in chunks of ChunkBytes. TransferRate, if set, caps the bytes a second, so that a
 	// simulation has time for faults. Production needs no cap, since few chunks are ever under way (journal/age.md).
 	ChunkBytes, TransferRate int64
+	// FillRate is TransferRate for cold files that no read is waiting for.
+	FillRate int64
 }
 
 func (o Options) withDefaults() Options {
@@ -181,5 +190,6 @@ func (o Options) withDefaults() Options {
 		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
 		ChunkBytes:   cmp.Or(o.ChunkBytes, 256<<10),
 		TransferRate: o.TransferRate,
+		FillRate:     o.FillRate,
 	}
 }

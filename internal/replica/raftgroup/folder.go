@@ -22,6 +22,8 @@ const (
 	termsVersion = 2
 	// extentsVersion is that of one whose files have Extents too.
 	extentsVersion = 3
+	// coldVersion is that of one that says which files are cold.
+	coldVersion = 4
 
 	identityName   = "identity"
 	snapshotName   = "snapshot"

@@ -57,6 +57,7 @@ type Group struct {
 	unreadable   error    // while the folder is closed for it
 	remains      *remains // of the folder that is closed for it, once they have been read
 	mender       *mender
+	cold         *coldFiles
 	stake        stake
 	trust        *disktrust.Machine
 	unsure       unsurePeers
@@ -102,6 +103,7 @@ func Start(c Config) (*Group, error) {
 		figures: &health.Figures{}, verdicts: make([]health.Verdict, network.MaxReplicas), judge: health.NewJudge(network.MaxReplicas),
 	}
 	g.mender = &mender{g: g, awaited: map[uint64]func([]byte){}}
+	g.cold = newColdFiles(g)
 	c.Monitor.Watch(LoopName, g.raftLoop, health.Payments)
 	c.Monitor.Watch("raft-log", g.logLoop, health.Payments)
 	c.Monitor.Watch("apply", c.ApplyLoop, health.Applies)

@@ -60,6 +60,8 @@ type hello struct {
 	probeTook time.Duration
 	// removed has the slots that its network file marks so. It is left out if there are none.
 	removed network.SlotSet
+	// lacking is the bytes of cold files that it has yet to fetch. It is left out if there are none, as there can't be before format 7.
+	lacking uint64
 }
 
 // votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
@@ -79,8 +81,11 @@ func (h *hello) append(dst []byte) []byte {
 	dst = h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
 	dst = wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
-	if h.removed != 0 {
+	if h.removed != 0 || h.lacking != 0 {
 		dst = wire.Uint(dst, uint64(h.removed))
+	}
+	if h.lacking != 0 {
+		dst = wire.Uint(dst, h.lacking)
 	}
 	return dst
 }
@@ -97,6 +102,9 @@ func decodeHello(body []byte) (hello, error) {
 	h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
 	if len(in.Rest) > 0 {
 		h.removed = network.SlotSet(in.Below(1 << network.MaxReplicas))
+	}
+	if len(in.Rest) > 0 {
+		h.lacking = in.Uint()
 	}
 	return h, in.Close()
 }
@@ -162,7 +170,7 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
 		h.placements, h.informed = r.placements.kept, g.trust.Informed()
-		h.writing, h.stalled = r.writing, r.watchdog.stalled
+		h.writing, h.stalled, h.lacking = r.writing, r.watchdog.stalled, uint64(g.config.Cold.Lacking())
 		if r.members().hasRemoved(h.id) { // no peer must wait for a longer log, since this replica can never lead
 			h.last = h.commit
 		}

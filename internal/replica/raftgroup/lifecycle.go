@@ -38,6 +38,10 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		err = g.folder.tidy(stored.generation)
 	}
 	if err == nil {
+		g.cold.lineage = id.lineage
+		err = g.cold.Start(g.folder.state(stored.generation), stored.files)
+	}
+	if err == nil {
 		err = log.Continue(stored.point)
 	}
 	if err == nil && r.matchesWitness {
@@ -125,7 +129,7 @@ func (g *Group) reopen(change func() error) {
 // fail mends or rejoins after damage, looks into a failed read, and halts after any other error. A failed sync in
 // particular is never retried: the kernel may have dropped the pages.
 func (g *Group) fail(err error) {
-	if g.mender.closeAndMend(err) {
+	if g.cold.closeAndFetch(err) || g.mender.closeAndMend(err) {
 		return
 	}
 	if errors.Is(err, disk.ErrCorrupt) && g.hasPeers() {

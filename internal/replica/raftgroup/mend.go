@@ -230,10 +230,7 @@ func (m *mender) receive(from network.Slot, e envelope) error {
 		p := transfer.DecodePart(&in)
 		task = func() {
 			answer := wire.Uint(newEnvelope(kindPart, e.lineage, int(p.Size)+16), serial)
-			if states, _ := g.folder.states(); len(states) > 0 {
-				answer = transfer.ReadPart(g.folder.fs, states[0], p, answer)
-			}
-			g.config.Transport.Send(from, LaneBulk, answer)
+			g.config.Transport.Send(from, LaneBulk, g.cold.readPart(p, answer))
 		}
 	}
 	if in.Err() == nil && m.tasks.Load() < maxTransferTasks {

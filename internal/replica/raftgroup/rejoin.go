@@ -17,7 +17,7 @@ type rejoin struct {
 // without it.
 func (g *Group) startRejoin(cause error) {
 	g.log.Warn("rejoining the group", "cause", cause)
-	g.unreadable = nil
+	g.unreadable, g.cold.closedFor = nil, nil
 	g.rejoin = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}
 	g.trust.GiveUp()
 	g.closeReplica(func() {})
@@ -39,6 +39,7 @@ func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	g.log.Info("admitted as a learner", "id", id.id)
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.trust.Known()}
 	g.reopen(func() error {
+		g.cold.Stop()
 		if keep || g.folder.has(settingAsideName) {
 			g.log.Error("setting the data aside for `meridian backup compare`", "under", g.folder.dir, "cause", errUnproved)
 			if err := g.folder.moveAside(); err != nil {

@@ -26,7 +26,7 @@ func (r *replica) startScrubbers(generation uint64) {
 		return append(r.log.Files(), disk.WrittenWhole(f.path(identityName)), disk.WrittenWhole(f.path(snapshotName)))
 	}}
 	r.scrubbers.machine = disk.Scrubber{FS: f.fs, Pace: machineScrubBytes, List: func() (all []disk.Written) {
-		for _, file := range r.files {
+		for _, file := range r.g.cold.ownFiles(f.state(generation), r.files) {
 			all = append(all, disk.Written{Path: f.fs.PathJoin(f.state(generation), file.Name), Size: file.Size, Sum: file.Sum, Layout: r.g.config.Machine.Layout(file.Name)})
 		}
 		return all

@@ -15,10 +15,12 @@ const extentChunks = 8
 // snapshots is a replica's part in saving, serving and fetching snapshots.
 type snapshots struct {
 	// snapshot is the newest that is on disk or on its way there.
-	snapshot      raftlog.Point
-	generation    uint64
-	fetching      bool
-	transferTasks int
+	snapshot   raftlog.Point
+	generation uint64
+	// fetching says that a fetch is under way or about to be installed, and hotOnly that it leaves out the cold files.
+	// renewing says that its purpose is only to be rid of a cold file that the others no longer have.
+	fetching, hotOnly, renewing bool
+	transferTasks               int
 	// terms outlines the log up to snapshot. termsStored says that the snapshot on disk has its outline.
 	terms       Terms
 	termsStored bool
@@ -93,6 +95,9 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		err = snap.Verify()
 	}
 	if err == nil {
+		for i := range s.files { // or else a peer would ask this replica for the file before it can serve
+			s.files[i].Cold = s.files[i].Cold || r.g.cold.lacks(f.state(s.generation), s.files[i].Name)
+		}
 		err = f.writeSnapshot(s)
 	}
 	if err == nil {

@@ -60,11 +60,17 @@ func (f folder) writeSnapshot(s *stored) error {
 			data = file.Extents.Append(data)
 		}
 	}
+	if version == extentsVersion && slices.ContainsFunc(s.files, func(f transfer.File) bool { return f.Cold }) {
+		version = coldVersion
+		for _, file := range s.files {
+			data = wire.Bool(data, file.Cold)
+		}
+	}
 	return disk.WriteLongFile(f.fs, f.path(snapshotName), version, [][]byte{data, s.state}, s.rest)
 }
 
 func (f folder) readSnapshot(path string) (*stored, error) {
-	version, in, err := f.readUpTo(path, extentsVersion)
+	version, in, err := f.readUpTo(path, coldVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +96,9 @@ func decodeSnapshot(version byte, in *wire.Reader) (*stored, error) {
 	}
 	for i := 0; version >= extentsVersion && i < len(s.files); i++ {
 		s.files[i].Extents = transfer.ReadExtents(in, s.files[i].Size)
+	}
+	for i := 0; version >= coldVersion && i < len(s.files); i++ {
+		s.files[i].Cold = in.Bool()
 	}
 	s.state = in.Rest
 	return s, in.Err()

@@ -7,13 +7,15 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // install switches to the snapshot that has been fetched, unless the replica no longer has a file that the fetch left out.
 // The new folder is made of hard links, so a crash at any point leaves both the old state and what was fetched. The load that
 // follows removes whichever is not needed.
-func (f folder) install() error {
+// After a fetch of the hot files, the list of those that the new folder lacks is durable before the switch.
+func (f folder) install(hotOnly bool, whole func(dir string, files []transfer.File) []transfer.File) error {
 	own, err := f.readSnapshot(f.path(snapshotName))
 	if err != nil {
 		return err
@@ -31,7 +33,11 @@ func (f folder) install() error {
 	if err := disk.SyncDir(f.fs, f.dir); err != nil {
 		return err
 	}
-	err = transfer.Assemble(f.fs, f.state(s.generation), s.files, fetched, f.state(own.generation), own.files)
+	ownDir := f.state(own.generation)
+	later, err := transfer.Assemble(f.fs, f.state(s.generation), s.files, hotOnly, fetched, ownDir, whole(ownDir, own.files))
+	if err == nil && len(later) > 0 {
+		err = cold.Defer(f.fs, f.state(s.generation), later)
+	}
 	if errors.Is(err, transfer.ErrIncomplete) {
 		return nil
 	} else if err != nil {

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -39,24 +40,37 @@ func (r *replica) onOffer(m *pb.Message) {
 	if r.fetching || r.g.forked() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	r.fetching = true
-	from := r.pickSource(slotOf(m.GetFrom()))
-	r.g.log.Info("fetching a snapshot", "from", from)
+	hotOnly, holders := r.g.mayLeaveCold()
+	if hotOnly {
+		holders = r.g.seats().All()
+	}
+	r.fetch(r.pickSource(slotOf(m.GetFrom()), holders), hotOnly)
+}
+
+func (r *replica) fetch(from network.Slot, hotOnly bool) {
+	r.fetching, r.hotOnly = true, hotOnly
+	r.g.log.Info("fetching a snapshot", "from", from, "cold_files_first", !hotOnly)
 	committed, last := r.committedTerms(), r.tip()
 	r.onFiles(func() {
-		r.replaced, r.replacedEnd = committed, last
-		r.fetcher.Start(from)
+		if r.replaced, r.replacedEnd = committed, last; hotOnly {
+			r.fetcher.StartHot(from)
+		} else {
+			r.fetcher.Start(from)
+		}
 	})
 }
 
 // pickSource starts with the leader, and moves on after each failure, since
-// the leader's copy may be the damaged one.
-func (r *replica) pickSource(leader network.Slot) network.Slot {
+// the leader's copy may be the damaged one. It keeps to those that have what is wanted, if there are any.
+func (r *replica) pickSource(leader network.Slot, able network.SlotSet) network.Slot {
 	sources := []network.Slot{leader}
 	for slot := range network.Slotted(r.g.peers) {
 		if h := &r.g.peers[slot].hello; slot != leader && r.g.isUp(slot) && h.applied > r.state.Commit {
 			sources = append(sources, slot)
 		}
+	}
+	if slices.ContainsFunc(sources, able.Has) {
+		sources = slices.DeleteFunc(sources, func(slot network.Slot) bool { return !able.Has(slot) })
 	}
 	return sources[r.failures%len(sources)]
 }
@@ -86,7 +100,7 @@ func (r *replica) onTransfer(from network.Slot, e envelope) {
 		reply, err := r.source.Serve(from, newEnvelope(kindChunk, r.identity.lineage, 0), e.body)
 		if errors.Is(err, disk.ErrCorrupt) {
 			r.mendInUse(err, func(err error) { r.post(func() { r.snapshotDamage = err }) })
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, disk.ErrCold) {
 			r.report(fmt.Errorf("serve a snapshot: %w", err))
 		}
 		if reply != nil {
@@ -118,7 +132,7 @@ func (r *replica) rejoinIfDamaged() {
 
 func (r *replica) startTransfers(s *stored) {
 	c, f := &r.g.config, r.g.folder
-	r.source = transfer.NewSource(c.FS, r.g.filesLoop)
+	r.source = transfer.NewSource(c.Cold, r.g.filesLoop)
 	r.startScrubbers(s.generation)
 	r.publishSnapshot(s)
 	r.terms, r.termsStored = s.outline(), s.terms != nil
@@ -126,7 +140,9 @@ func (r *replica) startTransfers(s *stored) {
 	r.fetcher = transfer.NewFetcher(transfer.Config{
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
 		Head: f.path(offeredName), Dir: f.path(incomingName),
-		Own:        func() (string, []transfer.File) { return f.state(r.generation), r.files },
+		Own: func() (string, []transfer.File) {
+			return f.state(r.generation), r.g.cold.ownFiles(f.state(r.generation), r.files)
+		},
 		ChunkBytes: c.Options.ChunkBytes, Rate: c.Options.TransferRate,
 		Send: func(to network.Slot, ask []byte) {
 			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
@@ -155,7 +171,8 @@ func (r *replica) startTransfers(s *stored) {
 }
 
 func (r *replica) onFetched(point raftlog.Point, err error) {
-	g := r.g
+	g, renews := r.g, r.renewing && point.Index >= r.snapshot.Index
+	r.renewing = false
 	switch {
 	case errors.Is(err, transfer.ErrInterrupted) || errors.Is(err, disk.ErrCorrupt) || disk.NoRoom(err):
 		g.log.Warn("the snapshot will be fetched again", "error", err)
@@ -165,10 +182,10 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 		g.startRejoin(errUnproved)
 	case err != nil:
 		g.fail(fmt.Errorf("fetch a snapshot: %w", err))
-	case !r.lacks(point) || r.leading():
+	case !r.lacks(point) && !renews || r.leading():
 		r.failures++
 		r.fetching = false
-	case point.Index < r.leaderBase:
+	case point.Index < r.leaderBase && !renews:
 		// The leader's log no longer follows on from it. Left where they are, its files spare the next fetch all that is unchanged.
 		g.log.Info("the snapshot is out of date already; fetching what has changed", "index", point.Index)
 		if point.Index <= r.fetched {
@@ -180,6 +197,7 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 		// The log is kept if it turns out to hold the snapshot's last entry,
 		// so nothing that could be committed is dropped.
 		g.log.Info("installing a snapshot", "index", point.Index)
-		g.reopen(g.folder.install)
+		hotOnly := r.hotOnly
+		g.reopen(func() error { return g.folder.install(hotOnly, g.cold.ownFiles) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -65,6 +66,10 @@ type Status struct {
 	LogBytes int64
 	// FetchedBytes counts what this process has received for snapshots and mends.
 	FetchedBytes int64
+	// Lacking is the bytes of cold files that this replica has yet to fetch, and Stuck how long no other copy has given some of them.
+	Lacking int64
+	Stuck   time.Duration
+	Holders Holders
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
 	Why string
 
@@ -75,7 +80,7 @@ type Status struct {
 func (g *Group) Status() Status {
 	s := *g.status.Load()
 	s.Applied, s.FetchedBytes = g.applied.Load(), g.mender.received.Load()
-	s.Commit = max(s.Commit, s.Applied)
+	s.Commit, s.Lacking = max(s.Commit, s.Applied), g.config.Cold.Lacking()
 	return s
 }
 
@@ -124,7 +129,7 @@ func (g *Group) publish() {
 	if s.HasMajority = g.hasMajority(); s.HasMajority {
 		g.majorityAt = g.ticks
 	}
-	s.CutOff, s.Health = g.cutOff(), g.verdicts
+	s.CutOff, s.Health, s.Holders, s.Stuck = g.cutOff(), g.verdicts, g.holders(), g.cold.Stuck()
 	if s.Removed = g.isRemoved(s); s.Removed && !g.status.Load().Removed {
 		g.log.Warn("this replica serves nothing", "because", whyRemoved)
 	}
@@ -169,6 +174,8 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case g.mender.closedFor != "":
 		return "mending " + g.mender.closedFor
+	case g.cold.closedFor != nil:
+		return "a command needs old data that it has yet to fetch, from " + g.cold.closedFor.Path + "; if this lasts, start the other replicas, or bring the vault back"
 	case r == nil:
 		return "installing a snapshot"
 	case s.Removed:

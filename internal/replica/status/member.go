@@ -59,6 +59,8 @@ type Member struct {
 	Standstill Standstill `json:",omitzero"`
 	// Vault is how it finds the outpost's vault.
 	Vault vault.Report `json:",omitzero"`
+	// Cold is empty once it has all of the history.
+	Cold Cold `json:",omitzero"`
 	// Keys is empty until some outpost rotates its keys.
 	Keys KeyReport `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
@@ -66,6 +68,13 @@ type Member struct {
 	Faults health.Faults `json:"-"`
 	// WallAhead is how far Wall was ahead of this machine's clock when it was heard.
 	WallAhead time.Duration `json:"-"`
+}
+
+// Cold is how far a replica is with the old files that it fetches while it serves (R28).
+type Cold struct {
+	// Lacking is in bytes. Stuck is how long no other copy has given some of them, in wall time.
+	Lacking int64
+	Stuck   time.Duration `json:",omitempty"`
 }
 
 // Members describes an outpost's replicas.

@@ -75,7 +75,7 @@ func (c *curator) tend(v *View) error {
 		c.verified.Store(nil) // whatever is there when it comes back must be compared with the log again
 		return err
 	}
-	if len(c.garbage) > 0 {
+	if len(c.garbage) > 0 && !v.Filling {
 		return c.prune(vault)
 	}
 	if c.Runtime.Now() >= c.surveyAt && len(v.State.Snapshots) > 0 {
@@ -194,7 +194,11 @@ func (c *curator) plan(e *evidence, v *View) error {
 	if s.Damage == nil {
 		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), c.settled, s.Confirmed, c.Runtime.Uint64())
 	}
-	if err == nil && damage == nil && s.Damage == nil && c.pruned != s.Upload.Number {
+	pruned := s.Upload.Number
+	if v.Filling { // a replica may read any snapshot's cold files (R28)
+		pruned = c.pruned
+	}
+	if err == nil && damage == nil && s.Damage == nil && c.pruned != pruned {
 		keepLog := s.Confirmed
 		if len(kept) == 1 && s.Lineage.Parent != nil { // the snapshot to fall back on is the parent's
 			keepLog = 0
@@ -217,7 +221,7 @@ func (c *curator) plan(e *evidence, v *View) error {
 	}
 	// A large vault is listed less often, so that listings take a small part of the store's time.
 	const perObject = 5 * time.Millisecond
-	c.pruned, c.surveyAt = s.Upload.Number, c.Runtime.Now()+max(c.Options.Round, time.Duration(len(e.log)+len(c.readBack.extents))*perObject)
+	c.pruned, c.surveyAt = pruned, c.Runtime.Now()+max(c.Options.Round, time.Duration(len(e.log)+len(c.readBack.extents))*perObject)
 	c.rest(0)
 	return nil
 }

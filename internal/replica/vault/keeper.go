@@ -49,6 +49,8 @@ type View struct {
 	Recovering bool
 	// Dropped says that a restore has taken entries out of the outpost's stream.
 	Dropped bool
+	// Filling says that some replica has yet to fetch cold files.
+	Filling bool
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.
@@ -108,6 +110,7 @@ type Keeper struct {
 	shipper  *shipper
 	uploader *uploader
 	curator  *curator
+	partReader
 }
 
 // site is what the jobs share.

@@ -217,7 +217,10 @@ func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) e
 		return err
 	}
 	if r.withFiles {
-		err = r.layFiles(m.Files[1:])
+		var files []file
+		if files, err = r.wanted(m.Files[1:], description.Bytes()); err == nil {
+			err = r.layFiles(files)
+		}
 	}
 	if err == nil {
 		err = r.layLog(log)

@@ -150,7 +150,7 @@ func (s *Store) settle(p place, tables []*table) (settled bool, err error) {
 
 // mergeInto starts a merge, unless it is under way or must wait.
 func (s *Store) mergeInto(p place, inputs []*table) error {
-	if len(s.merges) >= maxMerges || slices.ContainsFunc(inputs, func(t *table) bool { return t.merging }) || !s.roomFor(inputs) {
+	if len(s.merges) >= maxMerges || slices.ContainsFunc(inputs, func(t *table) bool { return t.merging || s.lacks(t) }) || !s.roomFor(inputs) {
 		return nil
 	}
 	return s.startMerge(p.id(), inputs)

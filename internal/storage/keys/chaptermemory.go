@@ -61,7 +61,7 @@ func (s *Store) planChapters() error {
 				continue
 			case ch.sections != nil: // so that noise doesn't swap chapters
 				plan = append(plan, wanted{ch, 2 * worth})
-			case worth > 0:
+			case worth > 0 && !s.lacks(t):
 				plan = append(plan, wanted{ch, worth})
 			}
 			room -= each

@@ -86,6 +86,7 @@ type Checkpoint struct {
 	captured bool
 	state    state
 	unsynced []unsynced
+	cold     map[uint64]bool
 }
 
 // unsynced is a table that the checkpoint must sync, and the size that it needs.
@@ -132,6 +133,7 @@ func (c *Checkpoint) capture(tables []*table) {
 	s := c.store
 	c.captured, c.unflushed, s.unplanned = true, nil, true
 	c.state = state{seed: s.options.Seed, nextID: s.nextID, aligned: s.aligned, sharedSeed: s.sharedSeed}
+	c.cold = s.coldTables()
 	for _, t := range tables {
 		t.listed = c.number
 		c.state.extents = append(c.state.extents, t.extent)
@@ -172,7 +174,7 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 		if e.alike() && disk.Sum([]byte(e.summary)) != disk.SealedSum {
 			return nil, nil, s.fail(changedInMemory("the summary of " + e.name()))
 		}
-		files = append(files, disk.File{Name: e.name(), Size: e.size})
+		files = append(files, disk.File{Name: e.name(), Size: e.size, Cold: c.cold[e.id]})
 	}
 	return c.state.marshal(), files, nil
 }

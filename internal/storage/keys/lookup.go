@@ -75,7 +75,11 @@ func (s *Store) endSearch(w *searcher) {
 func (s *Store) search(w *searcher, k *Key, hash uint64) (Record, bool, error) {
 	defer w.dropCandidates()
 	s.gather(w, k, hash)
-	return s.check(w, w.candidates, k, hash)
+	r, found, err := s.check(w, w.candidates, k, hash)
+	if err != nil {
+		return s.asTold(w, k, hash, err)
+	}
+	return r, found, nil
 }
 
 // gather adds the sections whose span includes k to w.candidates.

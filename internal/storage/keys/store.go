@@ -96,6 +96,7 @@ type Store struct {
 	frozen  []*memtable // oldest first
 	spare   []*memtable
 	indexes [families]index
+	horizon horizon
 	closed  bool
 	// uncaptured are the checkpoints whose keys are not all in tables yet, oldest first.
 	uncaptured []*Checkpoint
@@ -108,6 +109,7 @@ type Store struct {
 	bytes     atomic.Int64
 	freezes   atomic.Uint64 // it changes only while mu is held
 	placed    atomic.Bool   // new tables are of placedVersion
+	told      atomic.Pointer[Told]
 	// alignedWith is nil until Align has been called.
 	alignedWith atomic.Pointer[uint64]
 
@@ -210,9 +212,12 @@ func (s *Store) load(extents []extent) error {
 
 // publish rebuilds a family's index, so that look-ups see its current tables.
 func (s *Store) publish(f family) {
-	x := newIndex(s.tables, f)
+	x, h := newIndex(s.tables, f), s.horizon
+	if f == familyTimed {
+		h = s.findHorizon()
+	}
 	s.mu.Lock()
-	s.indexes[f] = x
+	s.indexes[f], s.horizon = x, h
 	s.mu.Unlock()
 	s.bytes.Store(sizeOf(s.tables))
 }

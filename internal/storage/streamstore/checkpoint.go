@@ -14,6 +14,7 @@ type Checkpoint struct {
 	parkedFiles [parkedKinds]parkedFileList
 	// retired are the segments that were replaced before it.
 	retired []*record.File
+	cold    map[*record.File]bool
 }
 
 // Checkpoint captures the present state, without I/O. No Offer may be running. Checkpoints
@@ -65,7 +66,7 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 		return nil, nil, err
 	}
 	for _, e := range extents {
-		files = append(files, disk.File{Name: e.file.Name(), Size: e.size})
+		files = append(files, disk.File{Name: e.file.Name(), Size: e.size, Cold: c.cold[e.file]})
 	}
 	return c.store.manifest(c.view, lists), files, nil
 }

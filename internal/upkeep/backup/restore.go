@@ -119,7 +119,7 @@ func (c *Restore) read(ctx context.Context, r *folder.Replica) (_ *folder.Copies
 		return nil, choice, nil, err
 	}
 	set := r.NewCopies(ctx, scratch, c.Discard)
-	set.LeavesVault = c.LeavesVault
+	set.LeavesVault, set.LeavesCold = c.LeavesVault, true
 	if choice, err = c.choose(ctx, r, set); err != nil {
 		clean()
 		return nil, choice, nil, c.advise(ctx, set, err)

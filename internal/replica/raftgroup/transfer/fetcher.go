@@ -34,7 +34,7 @@ type Config struct {
 	Loop    loop.Loop
 	// The head goes to the path Head, and its files under Dir.
 	Head, Dir string
-	// Own gives the replica's own folder, which is only read, and the files that its snapshot lists there.
+	// Own gives the replica's own folder, which is only read, and those of its snapshot's files that are whole there.
 	Own func() (dir string, files []File)
 	// Rate is in bytes a second, or zero for no limit.
 	ChunkBytes, Rate int64
@@ -66,7 +66,9 @@ type fetch struct {
 	snapshot, serial uint64
 	// files starts with the head. Those that need nothing are nil.
 	files []*File
-	// lacked are the files that Dir must hold in the end.
+	// hotOnly leaves out the files that may wait. Whatever Dir has of them stays.
+	hotOnly bool
+	// lacked are the files that Dir may hold in the end.
 	lacked   []File
 	holdings *holdings
 	// queue has the pieces that are planned and not yet stored, in order. The plan has reached an offset in one of the files.
@@ -100,9 +102,14 @@ func NewFetcher(c Config) *Fetcher {
 func (f *Fetcher) Progress() (done, total int64) { return f.done.Load(), f.total.Load() }
 
 // Start fetches a peer's newest snapshot. No fetch may be running.
-func (f *Fetcher) Start(peer network.Slot) {
+func (f *Fetcher) Start(peer network.Slot) { f.start(peer, false) }
+
+// StartHot is Start without the files that MayWait.
+func (f *Fetcher) StartHot(peer network.Slot) { f.start(peer, true) }
+
+func (f *Fetcher) start(peer network.Slot, hotOnly bool) {
 	head := &File{File: disk.File{Size: f.config.ChunkBytes}, Sum: disk.SealedSum}
-	f.now = &fetch{Fetcher: f, peer: peer, serial: f.config.Runtime.Uint64(), files: []*File{head}, patience: retryAfter}
+	f.now = &fetch{Fetcher: f, peer: peer, hotOnly: hotOnly, serial: f.config.Runtime.Uint64(), files: []*File{head}, patience: retryAfter}
 	f.done.Store(0)
 	f.total.Store(0)
 	f.now.watch(0)
@@ -348,8 +355,10 @@ func (t *fetch) list() error {
 	total := t.files[0].Size
 	for i := range files {
 		f := &files[i]
-		if kept[f.Name] {
-			t.files = append(t.files, nil)
+		if kept[f.Name] || t.hotOnly && f.MayWait() {
+			if t.files = append(t.files, nil); !kept[f.Name] {
+				t.lacked = append(t.lacked, *f)
+			}
 			continue
 		}
 		t.lacked, total = append(t.lacked, *f), total+f.Size

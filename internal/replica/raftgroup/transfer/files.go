@@ -29,6 +29,9 @@ type File struct {
 // Valid reports whether a snapshot may list a file: it must stay within its folder.
 func Valid(f disk.File) bool { return f.Size >= 0 && filepath.IsLocal(f.Name) }
 
+// MayWait reports whether a replica can serve without the file, and fetch it from anywhere later.
+func (f *File) MayWait() bool { return f.Cold && f.Size > 0 && f.Extents.Bytes > 0 }
+
 // Bytes adds up the sizes of some files.
 func Bytes(files []File) (total int64) {
 	for _, f := range files {

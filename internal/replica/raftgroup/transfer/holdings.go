@@ -94,7 +94,7 @@ func (h *holdings) find(f *File, from, end int64) (best held) {
 	for i, c := range h.copies {
 		if size := min(c.offset, end) - from; size > int64(len(best.data)) || size == end-from && f.Extents.Bytes > 0 {
 			data := h.read(c.path, from, from+size)
-			if f.holds(from, data) {
+			if f.Holds(from, data) {
 				return held{data, true, i == 0}
 			} else if len(data) > len(best.data) {
 				best = held{data, false, i == 0}
@@ -103,7 +103,7 @@ func (h *holdings) find(f *File, from, end int64) (best held) {
 	}
 	if f.Extents.Bytes > 0 {
 		if at, ok := h.bySum[f.Extents.Sums[from/f.Extents.Bytes]]; ok {
-			if data := h.read(at.path, at.offset, at.offset+end-from); f.holds(from, data) {
+			if data := h.read(at.path, at.offset, at.offset+end-from); f.Holds(from, data) {
 				return held{data: data, sure: true}
 			}
 		}
@@ -162,36 +162,46 @@ var ErrIncomplete = errors.New("a file that the fetch relied on is gone")
 
 // Assemble durably links a fetched snapshot's files into the new folder to: those that the fetch left in dir, and the rest from the
 // replica's own. Both other folders stay as they are. Nothing may write to them any more, unless to is removed first.
-func Assemble(fs vfs.FS, to string, files []File, dir, ownDir string, own []File) error {
+// After StartHot, it gives the files that have been left for later. Of each it links the most that either folder has, right or wrong.
+func Assemble(fs vfs.FS, to string, files []File, hotOnly bool, dir, ownDir string, own []File) (later []File, _ error) {
 	shared, _ := Split(files, own)
 	isOwn, folders := map[string]bool{}, []string{to}
 	for _, f := range shared {
 		isOwn[f.Name] = true
 	}
 	if err := disk.MakeDir(fs, to); err != nil {
-		return err
+		return nil, err
 	}
 	for _, f := range files {
-		from, path := fs.PathJoin(dir, f.Name), fs.PathJoin(to, f.Name)
-		if sizeOf(fs, from) != f.Size {
-			if from = fs.PathJoin(ownDir, f.Name); !isOwn[f.Name] || sizeOf(fs, from) < f.Size {
-				return ErrIncomplete
+		from, ownPath, path := fs.PathJoin(dir, f.Name), fs.PathJoin(ownDir, f.Name), fs.PathJoin(to, f.Name)
+		fetched, ownSize, waits := sizeOf(fs, from), sizeOf(fs, ownPath), hotOnly && f.MayWait()
+		switch {
+		case fetched == f.Size && !waits:
+		case isOwn[f.Name] && ownSize >= f.Size:
+			from = ownPath
+		case !waits:
+			return nil, ErrIncomplete
+		default:
+			if later = append(later, f); max(fetched, ownSize) <= 0 {
+				continue
+			} else if ownSize > fetched {
+				from = ownPath
 			}
 		}
 		if folder := fs.PathDir(path); !slices.Contains(folders, folder) {
 			if err := disk.MakeDir(fs, folder); err != nil {
-				return err
+				return nil, err
 			}
 			folders = append(folders, folder)
 		}
 		if err := vfs.LinkOrCopy(fs, from, path); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, folder := range folders {
 		if err := disk.SyncDir(fs, folder); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return later, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
@@ -22,6 +23,13 @@ const (
 type Part struct {
 	Name         string
 	Offset, Size int64
+	// Sum is set if the part is a whole extent. It is not sent to peers.
+	Sum uint64
+}
+
+// Fits reports whether data may be the part. A donor with several files of that name can tell by it which one is meant.
+func (p Part) Fits(data []byte) bool {
+	return int64(len(data)) == p.Size && (p.Sum == 0 || xxh3.Hash(data) == p.Sum)
 }
 
 // A Donor is somewhere that may have a part. It must call done once, on the Mend's loop, with whatever it has there, right or wrong.
@@ -63,17 +71,17 @@ func (m *Mend) examine(offset int64) {
 	case m.intact(offset, end):
 		m.Loop.Post(func() { m.examine(end) })
 	default:
-		m.ask(Part{m.File.Name, offset, end - offset}, 0)
+		m.ask(m.File.Extent(int(offset/m.File.Extents.Bytes)), 0)
 	}
 }
 
 // intact reads an extent from the page cache, as the replica does, and from the disk, as it would after a power cut.
 func (m *Mend) intact(from, end int64) bool {
 	buf := bytes.NewBuffer(make([]byte, 0, end-from))
-	if disk.CopyUncached(buf, m.FS, m.path(), from, end) != nil || !m.File.holds(from, buf.Bytes()) {
+	if disk.CopyUncached(buf, m.FS, m.path(), from, end) != nil || !m.File.Holds(from, buf.Bytes()) {
 		return false
 	}
-	return m.File.holds(from, ReadPart(m.FS, m.Dir, Part{m.File.Name, from, end - from}, buf.Bytes()[:0]))
+	return m.File.Holds(from, ReadPart(m.FS, m.Dir, Part{Name: m.File.Name, Offset: from, Size: end - from}, buf.Bytes()[:0]))
 }
 
 func (m *Mend) ask(p Part, tries int) {
@@ -86,7 +94,7 @@ func (m *Mend) ask(p Part, tries int) {
 		switch {
 		case !m.Wanted():
 			m.Done(m.mended, nil)
-		case m.File.holds(p.Offset, data):
+		case m.File.Holds(p.Offset, data):
 			// The next extent is likely to be where this one was.
 			m.Donors[0], m.Donors[first] = m.Donors[first], m.Donors[0]
 			m.replace(p, data)

@@ -80,13 +80,14 @@ func TestASharedFileIsNeitherReadNorCopied(t *testing.T) {
 	if r.sent > 100 || sizeOf(r.fs, "/to/sub/large") >= 0 {
 		t.Errorf("it was sent %d bytes, or made a copy", r.sent)
 	}
-	r.must(Assemble(r.fs, "/next", r.files, "/to", "/own", r.own))
+	_, err := Assemble(r.fs, "/next", r.files, false, "/to", "/own", r.own)
+	r.must(err)
 	pinned, err := Pin(r.fs, "/next", r.files)
 	r.must(err)
 	r.must(errors.Join(pinned.Verify(), pinned.Close()))
 
 	r.holds("sub/large", make([]byte, largeBytes), extentBytes) // as if it had saved another snapshot meanwhile
-	if err := Assemble(r.fs, "/later", r.files, "/to", "/own", r.own); !errors.Is(err, ErrIncomplete) {
+	if _, err := Assemble(r.fs, "/later", r.files, false, "/to", "/own", r.own); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -118,7 +119,7 @@ func TestSumsGrowWithTheirFileAndVouchForNoDamage(t *testing.T) {
 }
 
 func (r *rig) flip(path string, offset int64) {
-	b := ReadPart(r.fs, "", Part{path, offset, 1}, nil)
+	b := ReadPart(r.fs, "", Part{Name: path, Offset: offset, Size: 1}, nil)
 	out, err := openOutput(r.fs, path)
 	r.must(err)
 	r.must(errors.Join(out.write([]byte{b[0] ^ 1}, offset), out.close()))
@@ -145,13 +146,13 @@ func TestAMendWritesOnlyBytesThatHaveTheSum(t *testing.T) {
 		t.Errorf("it took %d bytes from donors that don't have them: %v", mended, err)
 	}
 	mended, err := mend("/wrong", "/missing", "/from")
-	if got := ReadPart(r.fs, "/own", Part{"sub/large", 0, largeBytes}, nil); err != nil || !bytes.Equal(got, good) || mended != extentBytes+largeBytes%extentBytes {
+	if got := ReadPart(r.fs, "/own", Part{Name: "sub/large", Offset: 0, Size: largeBytes}, nil); err != nil || !bytes.Equal(got, good) || mended != extentBytes+largeBytes%extentBytes {
 		t.Errorf("it mended %d bytes: %v", mended, err)
 	}
 }
 
 func TestAPartStaysWithinItsFolder(t *testing.T) {
-	for _, p := range []Part{{"../secrets.toml", 0, 1}, {"/etc/passwd", 0, 1}, {"keys", 0, maxChunk + 1}} {
+	for _, p := range []Part{{Name: "../secrets.toml", Size: 1}, {Name: "/etc/passwd", Size: 1}, {Name: "keys", Size: maxChunk + 1}} {
 		in := wire.Reader{Rest: p.Append(nil)}
 		if DecodePart(&in); in.Err() == nil {
 			t.Errorf("%v was accepted", p)

@@ -53,8 +53,14 @@ func (f *File) extentAt(offset int64) (from, end int64) {
 	return from, min(from+f.Extents.Bytes, f.Size)
 }
 
-// holds reports whether data is sure to be the extent that begins at an offset.
-func (f *File) holds(offset int64, data []byte) bool {
+// Extent names one of the file's Extents.
+func (f *File) Extent(i int) Part {
+	from, end := f.extentAt(int64(i) * f.Extents.Bytes)
+	return Part{Name: f.Name, Offset: from, Size: end - from, Sum: f.Extents.Sums[i]}
+}
+
+// Holds reports whether data is sure to be the extent that begins at an offset.
+func (f *File) Holds(offset int64, data []byte) bool {
 	_, end := f.extentAt(offset)
 	return f.Extents.Bytes > 0 && int64(len(data)) == end-offset && xxh3.Hash(data) == f.Extents.Sums[offset/f.Extents.Bytes]
 }
@@ -145,7 +151,7 @@ func Summarize(fs vfs.FS, dir string, files []disk.File, previous []File, extent
 		}
 		f := &summed[i]
 		*f = old
-		f.Name = want.Name
+		f.Name, f.Cold = want.Name, want.Cold
 		if old.Extents.Bytes == 0 && (old.Size == 0 || budget > 0) {
 			f.Extents.Bytes, budget = min(extentBytes, maxChunk), budget-old.Size
 		}

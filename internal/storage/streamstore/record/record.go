@@ -86,6 +86,9 @@ func Open(fs vfs.FS, dir, name string, size int64) (*File, error) {
 	}
 	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: file, flushed: size}
 	f.synced.Store(size)
+	if disk.Lacks(fs, path) { // the snapshot that lists it would be of a later version too
+		return f, nil
+	}
 	first, err := f.Read(Span{Size: Start}, new([]byte))
 	if err == nil {
 		err = disk.CheckVersion(path, first[0], version)

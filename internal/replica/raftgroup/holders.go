@@ -1,0 +1,90 @@
+package raftgroup
+
+import (
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
+)
+
+// Holders is who is known to have every cold file (R28). It goes by what each replica says in its heartbeats under its present Raft
+// id. So a replica that is down counts for nothing, and nor does one that is still filling in, however much it has.
+type Holders struct {
+	Replicas network.SlotSet
+	// Vault says that a restore from the vault would have them all.
+	Vault bool
+	// Filling has the replicas that lacked some when they were last heard.
+	Filling network.SlotSet
+}
+
+// Copies is the least number that any cold file has.
+func (h Holders) Copies() int {
+	if h.Vault {
+		return h.Replicas.Count() + 1
+	}
+	return h.Replicas.Count()
+}
+
+// Without leaves some replicas out.
+func (h Holders) Without(slots network.SlotSet) Holders {
+	h.Replicas &^= slots
+	return h
+}
+
+// Suffice reports whether there are two copies that are not both in one of several buildings. Each set has the slots of one building.
+func (h Holders) Suffice(buildings []network.SlotSet) bool {
+	for _, slots := range buildings {
+		if len(buildings) > 1 && !h.Vault && h.Replicas&^slots == 0 {
+			return false
+		}
+	}
+	return h.Copies() >= 2
+}
+
+// holders runs on the Raft loop.
+func (g *Group) holders() (h Holders) {
+	r, self := g.replica, g.config.Slot
+	// A replica that the log no longer reaches lacks the newest of them.
+	var reached uint64
+	if r != nil {
+		reached = max(r.log.Base().Index, r.leaderBase)
+	}
+	for slot := range network.Slotted(g.peers) {
+		switch p := &g.peers[slot].hello; {
+		case !g.isPeer(slot) || !g.seats().All().Has(slot):
+		case p.lacking > 0:
+			h.Filling = h.Filling.With(slot)
+		case g.isUp(slot) && p.standing != disktrust.Empty && p.votes(slot) && p.commit.Index >= reached:
+			h.Replicas = h.Replicas.With(slot)
+		}
+	}
+	if g.config.Cold.Lacking() > 0 {
+		h.Filling = h.Filling.With(self)
+	} else if r != nil && !r.isLearner() && r.dispatched.Index >= reached {
+		h.Replicas = h.Replicas.With(self)
+	}
+	h.Vault = g.config.VaultHolds != nil && g.config.VaultHolds()
+	return h
+}
+
+func (g *Group) suffice(h Holders) bool {
+	var buildings []network.SlotSet
+	if g.config.Buildings != nil {
+		buildings = g.config.Buildings()
+	}
+	return h.Suffice(buildings)
+}
+
+// mayLeaveCold reports whether the replica may install a snapshot without its cold files, and else gives the peers that have them.
+// If no peer has them all, as after a restore, waiting would make no copy sooner.
+func (g *Group) mayLeaveCold() (may bool, from network.SlotSet) {
+	h := g.holders().Without(network.SlotSet(0).With(g.config.Slot))
+	if h.Filling.Without(g.config.Slot) == 0 && !g.suffice(h) {
+		return false, g.seats().All()
+	}
+	return g.suffice(h) || h.Replicas == 0, h.Replicas
+}
+
+// mayLose reports whether the cold files allow a replica's removal. Once nobody lacks any, that is for the group's size to say.
+func (g *Group) mayLose(slot network.Slot) bool {
+	h := g.holders()
+	return h.Filling.Without(slot) == 0 || h.Filling.Has(slot) || g.suffice(h.Without(network.SlotSet(0).With(slot)))
+}
