@@ -33,7 +33,8 @@ type clients struct {
 	banks                 []*bankClient
 	longTexts             bool
 	// masked has the row that a holder has paid under a key, which a later request with other fields may replay.
-	masked map[string]check.Fields
+	masked  map[string]check.Fields
+	details *detailsLoad
 	datedLoad
 	shopLoad
 }
@@ -134,7 +135,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 		if r.Kind == entry.Open {
 			fields.To = a.Account
 		}
-		if a.Outcome == ledger.Accepted {
+		if w.notePaid(home, r, a); a.Outcome == ledger.Accepted {
 			answer.Number = a.Number
 		}
 		if a.Outcome == ledger.Accepted && r.Kind != request.Cancel {
@@ -205,7 +206,7 @@ func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Requ
 	if w.rand.IntN(8) == 0 {
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
 	}
-	r.Memo = w.text(r.Memo)
+	r.Memo, r.Details = w.text(r.Memo), w.someDetails(&r)
 	for _, b := range w.banks {
 		b.Sent(r.Key, check.Fields{From: from, To: to, Amount: amount})
 	}

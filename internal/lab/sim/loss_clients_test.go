@@ -71,7 +71,7 @@ func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt
 			reply.ID = a.ID(m.Home)
 			c.given[m.Home] = append(c.given[m.Home], reply.ID)
 		}
-		if a.Outcome == ledger.Accepted {
+		if c.notePaid(m.Home, &b.Requests[i], a); a.Outcome == ledger.Accepted {
 			c.noteSale(&b.Requests[i], reply.ID)
 		}
 		if receipt.Batch.Outcome == ledger.Accepted {

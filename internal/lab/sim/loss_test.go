@@ -414,7 +414,9 @@ func (s *lossStorm) lose(m *Machine) {
 	if site.lost != nil {
 		return
 	}
-	s.thaw(home)
+	if s.thaw(home); s.details != nil {
+		s.details.Restored(home)
+	}
 	s.observe()
 	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home), home: home, ended: s.Sim.Now()}
 	if s.vaultsAlone {

@@ -160,19 +160,21 @@ func TestRandomUpkeepWithRestores(t *testing.T) {
 func TestRandomMoves(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	eachRosterSeed(t, func(t *testing.T, v Variant) {
-		s, stop := beginLosses(t, v)
-		beside, moved := s.anyOutpost(), entry.Outposts(0)
-		t.Logf("%+v", s.run(stop, func(_ *Storm, m *Machine) []Fault {
-			_, needed := s.Net.Gap(s.Net.Active() &^ (1 << m.Home))
-			if needed || m.Home == beside || moved.Has(m.Home) || s.sites[m.Home].lost != nil || s.rand.IntN(6) > 0 {
-				return []Fault{{"nothing", func() {}}}
-			}
-			return []Fault{{"destroy the outpost, and move it", func() {
-				moved |= 1 << m.Home
-				s.Move(m.Home, beside)
-				s.lose(m)
-			}}}
-		}))
-	})
+	eachRosterSeed(t, func(t *testing.T, v Variant) { moveOutposts(t, v) })
+}
+
+func moveOutposts(t *testing.T, v Variant, prepare ...func(*World)) {
+	s, stop := beginLosses(t, v, prepare...)
+	beside, moved := s.anyOutpost(), entry.Outposts(0)
+	t.Logf("%+v", s.run(stop, func(_ *Storm, m *Machine) []Fault {
+		_, needed := s.Net.Gap(s.Net.Active() &^ (1 << m.Home))
+		if needed || m.Home == beside || moved.Has(m.Home) || s.sites[m.Home].lost != nil || s.rand.IntN(6) > 0 {
+			return []Fault{{"nothing", func() {}}}
+		}
+		return []Fault{{"destroy the outpost, and move it", func() {
+			moved |= 1 << m.Home
+			s.Move(m.Home, beside)
+			s.lose(m)
+		}}}
+	}))
 }

@@ -49,6 +49,8 @@ type Variant struct {
 	LongTexts bool
 	// Cold begins a storm with a history that is long enough to have cold files, which are slow to fetch.
 	Cold bool
+	// Details has them give most payments details.
+	Details bool
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall

@@ -56,7 +56,11 @@ func lately[T any](w *World, all []T) T {
 // shopRequests draws requests that are to race each other.
 func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 	some := func(most entry.Amount) entry.Amount { return 1 + entry.Amount(w.rand.Int64N(int64(most))) }
-	add := func(r ledger.Request) { r.Key = w.newKey(); rs = append(rs, r) }
+	add := func(r ledger.Request) {
+		r.Key = w.newKey()
+		r.Details = w.someDetails(&r)
+		rs = append(rs, r)
+	}
 	customer, shop := w.PoorAccount(home), w.PoorAccount(pick(w.Sim, home, w.anyOutpost()))
 	switch dice := w.rand.IntN(100); {
 	case dice < 25 && len(w.holds) > 0:

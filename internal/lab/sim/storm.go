@@ -61,6 +61,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if v.Dated {
 		w.DatePayments()
 	}
+	if v.Details {
+		w.AddDetails()
+	}
 	if v.Banks {
 		w.AddBanks(false)
 	}

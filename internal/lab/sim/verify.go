@@ -139,6 +139,7 @@ func (w *World) Finish() entry.Hash {
 		w.Require(bytes.Equal(packed, first), "the history at %v differs from the first replica's", m)
 	}
 	w.requireAlike()
+	w.settleDetails()
 	w.settleBanks(first)
 	var histories []check.History
 	for home := range w.Outposts {
