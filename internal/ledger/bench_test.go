@@ -27,6 +27,7 @@ var (
 	benchAccounts  = flag.Int("accounts", 60000, "accounts in the benchmark's workload")
 	benchScattered = flag.Bool("scattered", false, "spread the accounts over all numbers, and leave half of them dormant")
 	benchSweep     = flag.Bool("sweep", false, "have one payer at each outpost pay every account in turn")
+	benchDetailed  = flag.Bool("detailed", false, "give every payment details")
 	benchCredit    = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
 )
 
@@ -108,6 +109,9 @@ func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 			entries := people.Stream(s, int(share*float64(*benchEntries)), GenesisTime.Add(time.Second), workload.PeakRate)
 			if *benchSweep {
 				sweep(people, s, entries)
+			}
+			for i := 0; *benchDetailed && i < len(entries); i++ {
+				entries[i].Extras = entries[i].Extras.WithDetails(true)
 			}
 			streams.Append(s, entries)
 		}

@@ -76,17 +76,19 @@ func (d *Details) Saw(id entry.ID, now DetailsShown) {
 	if earlier == nil {
 		d.order = append(d.order, id)
 	}
-	for i := range earlier {
+	for i := len(earlier) - 1; i >= 0; i-- {
 		was := &earlier[i]
-		if was.At != now.At || was.Life != now.Life || was.State == entry.DetailsPending && (now.State != was.State || now.AtRest) {
+		if was.At != now.At || was.Life != now.Life {
 			continue
 		}
-		if was.State != now.State || was.Details != now.Details {
+		if was.State == now.State && was.Details == now.Details {
+			was.AtRest = was.AtRest || now.AtRest
+			return
+		}
+		if was.State != entry.DetailsPending {
 			d.fail(id, &now, "and earlier as %s %+v", was.State, was.Details)
-			continue
 		}
-		was.AtRest = was.AtRest || now.AtRest
-		return
+		break
 	}
 	d.shown[id] = append(earlier, now)
 }
