@@ -37,6 +37,8 @@ type catchingUp struct {
 	b     *testing.B
 	index uint64
 	ready chan struct{}
+	// common is what its steps say that every outpost reads.
+	common ledger.Format
 	// applying has how long each step kept the apply loop, and so the payments behind it, waiting.
 	applying []time.Duration
 }
@@ -69,7 +71,7 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock entry.Time) {
 	for behind := true; behind || len(pieces) > 0; {
 		n := min(len(pieces), stepBlocks)
-		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n]}
+		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n], CommonFormat: c.common}
 		c.index, pieces = c.index+1, pieces[n:]
 		command, start := step.Command(format, clock), time.Now()
 		Must(c.b, c.Apply(c.index, command, nil))

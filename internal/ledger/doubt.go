@@ -34,7 +34,7 @@ func (l *Ledger) followOwnDoubt(c *command) {
 func (l *Ledger) followHeardDoubts(in *intake.Result) {
 	spans := l.streams.Doubts
 	for _, run := range in.Held {
-		if run.Extended || spans.Lasts(run.Stream) {
+		if run.InDoubt || spans.Lasts(run.Stream) {
 			spans.Follow(run.Stream, run.First, run.Entries)
 		}
 	}

@@ -21,13 +21,17 @@ func BenchmarkPayments(b *testing.B) {
 	for _, size := range []int{1, 1000} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
 			l, batch, paid := startCatchingUp(b, people), ledger.Batch{Requests: make([]ledger.Request, size)}, 0
+			l.common = ledger.NewestFormat
+			l.run(nil, GenesisTime)
 			random := rand.New(rand.NewPCG(1, 2))
 			anyone := func() entry.Account { return own[random.IntN(len(own))].Account }
 			var applying time.Duration
-			for index := uint64(1); b.Loop(); index++ {
+			for index := l.index + 1; b.Loop(); index++ {
 				for i := range batch.Requests {
 					batch.Requests[i] = ledger.Request{Kind: entry.Payment, From: anyone(), To: anyone(), Amount: 1, Key: strconv.Itoa(paid)}
-					paid++
+					if paid++; *benchDetailed {
+						batch.Requests[i].Details = new(workload.References(batch.Requests[i].Key))
+					}
 				}
 				p, err := ledger.Prepare(&batch, benchHome)
 				Must(b, err)

@@ -14,9 +14,7 @@ func (e *Entry) ReleaseAt() Time {
 }
 
 // FirstHasRelease reports whether the first entry has a release time, and so is a dated payment or a Release.
-func (p Packed) FirstHasRelease() bool {
-	return p.First().Extended() && ExtraFlags(p[CanonicalHeader])&FlagRelease != 0
-}
+func (p Packed) FirstHasRelease() bool { return p.FirstFlags()&FlagRelease != 0 }
 
 // Reach says which dated payments to an outpost's accounts have been released. Each Release
 // of a stream reaches all that the one before it did. The zero Reach has released nothing.

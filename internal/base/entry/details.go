@@ -137,6 +137,4 @@ func (s DetailsState) String() string {
 }
 
 // FirstHasDetails reports whether the first entry has details.
-func (p Packed) FirstHasDetails() bool {
-	return p.First().Extended() && ExtraFlags(p[CanonicalHeader])&FlagDetailed != 0
-}
+func (p Packed) FirstHasDetails() bool { return p.FirstFlags()&FlagDetailed != 0 }

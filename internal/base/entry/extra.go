@@ -84,23 +84,36 @@ func (x Extra) Flags() (f ExtraFlags) {
 
 // Extras is an Extra as an Entry holds it: in two words, which == compares by value. The zero Extras has no fields.
 type Extras struct {
-	shared unique.Handle[Extra]
+	shared unique.Handle[sharedExtra]
 	// release is kept apart, since millions of payments may each have their own, and interning one takes microseconds.
 	release Time
 }
 
-// Marks gives the fields that are nothing but their flags.
+// sharedExtra is an Extra with no release time, and its flags.
+type sharedExtra struct {
+	flags ExtraFlags
+	Extra
+}
+
+// markFlags are the marks: the fields that are nothing but their flags. Every entry of a stream may have some, so they are quick to handle.
+const markFlags = FlagMore | FlagInDoubt | FlagOfBank | FlagDetailed
+
+// OnlyMarks reports whether the flags are all that there is to the fields.
+func (f ExtraFlags) OnlyMarks() bool { return f&^markFlags == 0 }
+
+// Marks gives the marks among the flags.
 func (f ExtraFlags) Marks() Extra {
 	return Extra{More: f&FlagMore != 0, InDoubt: f&FlagInDoubt != 0, OfBank: f&FlagOfBank != 0, Detailed: f&FlagDetailed != 0}
 }
 
-const markFlags = FlagMore | FlagInDoubt | FlagOfBank | FlagDetailed
+// PackMarks is Marks and then Pack.
+func (f ExtraFlags) PackMarks() Extras { return Extras{shared: marks[f&markFlags]} }
 
-// marks is by flags, and spares a look-up to each entry that has only marks.
-var marks = func() (marks [int(markFlags) + 1]unique.Handle[Extra]) {
-	for f := range marks {
-		if x := ExtraFlags(f).Marks(); x != (Extra{}) {
-			marks[f] = unique.Make(x)
+// marks is by flags.
+var marks = func() (marks [int(markFlags) + 1]unique.Handle[sharedExtra]) {
+	for f := ExtraFlags(1); f <= markFlags; f++ {
+		if f.OnlyMarks() {
+			marks[f] = unique.Make(sharedExtra{f, f.Marks()})
 		}
 	}
 	return marks
@@ -110,10 +123,22 @@ var marks = func() (marks [int(markFlags) + 1]unique.Handle[Extra]) {
 func (x Extra) Pack() Extras {
 	release := x.Release
 	x.Release = 0
-	if f := x.Flags(); f&^markFlags == 0 {
+	f := x.Flags()
+	if f.OnlyMarks() {
 		return Extras{marks[f], release}
 	}
-	return Extras{unique.Make(x), release}
+	return Extras{unique.Make(sharedExtra{f, x}), release}
+}
+
+// Flags says which fields are set.
+func (x Extras) Flags() (f ExtraFlags) {
+	if x.hasShared() {
+		f = x.shared.Value().flags
+	}
+	if x.release != 0 {
+		f |= FlagRelease
+	}
+	return f
 }
 
 // None reports whether no field is set.
@@ -122,13 +147,13 @@ func (x Extras) None() bool { return x == Extras{} }
 // Fields gives the fields.
 func (x Extras) Fields() (fields Extra) {
 	if x.hasShared() {
-		fields = x.shared.Value()
+		fields = x.shared.Value().Extra
 	}
 	fields.Release = x.release
 	return fields
 }
 
-func (x Extras) hasShared() bool { return x.shared != unique.Handle[Extra]{} }
+func (x Extras) hasShared() bool { return x.shared != unique.Handle[sharedExtra]{} }
 
 // More is the field of that name.
 func (x Extras) More() bool { return x.hasShared() && x.shared.Value().More }
@@ -141,8 +166,8 @@ func (x Extras) Detailed() bool { return x.hasShared() && x.shared.Value().Detai
 
 // WithDetails gives x with that value of Detailed.
 func (x Extras) WithDetails(detailed bool) Extras {
-	if detailed && !x.hasShared() {
-		return Extras{marks[FlagDetailed], x.release}
+	if f := x.Flags() &^ FlagRelease; detailed && f.OnlyMarks() {
+		return Extras{marks[f|FlagDetailed], x.release}
 	}
 	fields := x.Fields()
 	fields.Detailed = detailed
@@ -167,8 +192,10 @@ func (x Extras) WithDoubt(inDoubt bool) Extras {
 //
 //	flags:1 [release:8] [stream:1 number:8 incarnation:8] [last:8 final:8] [sum:8 until:8]
 func (x Extras) Append(dst []byte) []byte {
-	if x.None() {
+	if f := x.Flags(); f == 0 {
 		return dst
+	} else if f.OnlyMarks() {
+		return append(dst, byte(f))
 	}
 	return x.Fields().Append(dst)
 }

@@ -18,7 +18,7 @@ const ForwardingMemo = "To forward its money"
 
 // Reserves is what e adds to the money that is held in From. It is negative if e ends a hold.
 func (e *Entry) Reserves() Amount {
-	if !e.Extras.hasShared() {
+	if e.Extras.Flags()&FlagTerms == 0 {
 		return 0
 	}
 	return reserves(e.Kind, e.Extras.Fields().Sum)
@@ -52,10 +52,14 @@ func (e *Entry) RefundOf() ID {
 
 // FirstReserves is Reserves for the first entry.
 func (p Packed) FirstReserves() Amount {
-	h := p.First()
-	if !h.Extended() || ExtraFlags(p[CanonicalHeader])&FlagTerms == 0 {
+	if p.FirstFlags()&FlagTerms == 0 {
 		return 0
 	}
+	return p.firstReserves()
+}
+
+func (p Packed) firstReserves() Amount {
+	h := p.First()
 	x, _, _ := readExtra(p[CanonicalHeader:h.Size()])
 	return reserves(h.Kind(), x.Sum)
 }

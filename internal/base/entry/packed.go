@@ -28,6 +28,10 @@ func (h *Header) Set(stamp Stamp, acceptedAt Time, amount Amount, from, to Accou
 	binary.LittleEndian.PutUint64(h[16:], uint64(amount))
 	binary.LittleEndian.PutUint32(h[24:], uint32(from))
 	binary.LittleEndian.PutUint32(h[28:], uint32(to))
+	h.setKind(stream, kind, memoBytes)
+}
+
+func (h *Header) setKind(stream Outpost, kind Kind, memoBytes int) {
 	binary.LittleEndian.PutUint32(h[32:], uint32(stream)|uint32(kind)<<8|uint32(memoBytes)<<16)
 }
 
@@ -80,6 +84,9 @@ func Parts(record []byte) (_ Extras, memo []byte, ok bool) {
 	if !(*Header)(record).Extended() {
 		return Extras{}, record[CanonicalHeader:], true
 	}
+	if rest := record[CanonicalHeader:]; len(rest) > 0 && rest[0] != 0 && ExtraFlags(rest[0]).OnlyMarks() {
+		return ExtraFlags(rest[0]).PackMarks(), rest[1:], true
+	}
 	x, memo, ok := readExtra(record[CanonicalHeader:])
 	return x.Pack(), memo, ok
 }
@@ -102,7 +109,8 @@ func (p Packed) Append(stream Outpost, entries []Entry) Packed {
 			if e.Extras.None() {
 				p = append(p[:at], e.Memo...)
 			} else {
-				p = e.AppendCanonical(p[:at-CanonicalHeader], stream)
+				p = append(e.Extras.Append(p[:at]), e.Memo...)
+				(*Header)(p[at-CanonicalHeader:]).setKind(stream, e.Kind|Extended, len(p)-at)
 			}
 			at = len(p)
 			p = slices.Grow(p, (len(entries)-1-i)*CanonicalHeader)
@@ -114,6 +122,14 @@ func (p Packed) Append(stream Outpost, entries []Entry) Packed {
 
 // First is the header of the first entry.
 func (p Packed) First() *Header { return (*Header)(p) }
+
+// FirstFlags says which extra fields the first entry has.
+func (p Packed) FirstFlags() ExtraFlags {
+	if !p.First().Extended() {
+		return 0
+	}
+	return ExtraFlags(p[CanonicalHeader])
+}
 
 // Headers goes through the entries' headers.
 func (p Packed) Headers() iter.Seq[*Header] {

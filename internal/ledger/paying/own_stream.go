@@ -104,7 +104,7 @@ func (own *OwnStream) Book(n entry.Number, e *entry.Entry) {
 
 // hasTerms reports whether an entry may matter to a hold, a refund or an account's settings.
 func (own *OwnStream) hasTerms(e *entry.Entry) bool {
-	return e.Kind >= entry.Hold || e.Kind == entry.Freeze || !e.Extras.None() || own.Manager.Used()
+	return e.Kind >= entry.Hold || e.Kind == entry.Freeze || !e.Extras.Flags().OnlyMarks() || own.Manager.Used()
 }
 
 func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {

@@ -29,6 +29,9 @@ type decoder struct {
 	payers, payees [Size]entry.Account
 	numbers        [Size]uint64 // the last to use them are the amounts
 
+	// flagged counts the entries that have extra fields. Unless it is 0, flagsAt has every entry's flags.
+	flagged  int
+	flagsAt  [Size]entry.ExtraFlags
 	flags    [Size]byte
 	extended []extended
 
@@ -177,6 +180,9 @@ func (d *decoder) write(entries []entry.Entry) {
 	for _, m := range d.memos.Ends {
 		entries[m.Entry].Memo, start = all[start:m.End], m.End
 	}
+	for i := 0; d.flagged > 0 && i < min(len(entries), Size); i++ {
+		entries[i].Extras = d.flagsAt[i].PackMarks()
+	}
 	for _, x := range d.extended {
 		entries[x.index].Extras = x.extras.Pack()
 	}
@@ -194,6 +200,8 @@ func (d *decoder) fill(mentions []Mention) {
 		}
 		if at, found := slices.BinarySearchFunc(d.extended, m.Index, func(x extended, index int) int { return x.index - index }); found {
 			m.Entry.Extras = d.extended[at].extras.Pack()
+		} else if d.flagged > 0 {
+			m.Entry.Extras = d.flagsAt[m.Index].PackMarks()
 		}
 	}
 }
@@ -202,6 +210,8 @@ func (d *decoder) fill(mentions []Mention) {
 func (d *decoder) pack(dst entry.Packed, stream entry.Outpost) entry.Packed {
 	if len(d.extended) > 0 {
 		return d.packExtended(dst, stream)
+	} else if d.flagged > 0 {
+		return d.packMarked(dst, stream)
 	}
 	n := d.count
 	at, size := len(dst), n*entry.CanonicalHeader+len(d.memos.Text)

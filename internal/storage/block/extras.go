@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block/entropy"
@@ -17,15 +18,20 @@ func (e *encoder) putExtras(entries []entry.Entry) {
 	if !anyExtended(e.columns[kindColumn][:len(entries)]) {
 		return
 	}
-	flags := e.flags[:0]
+	flags, all := e.flags[:0], entry.ExtraFlags(0)
 	for i := range entries {
-		if x := entries[i].Extras; !x.None() {
-			flags = append(flags, byte(x.Fields().Flags()))
+		if f := entries[i].Extras.Flags(); f != 0 {
+			flags, all = append(flags, byte(f)), all|f
 		}
 	}
-	e.column.Encode(&e.out, flags)
+	if e.column.Encode(&e.out, flags); all.OnlyMarks() {
+		return
+	}
 	var last entry.Extra
 	for i := range entries {
+		if entries[i].Extras.Flags().OnlyMarks() {
+			continue
+		}
 		x := entries[i].Extras.Fields()
 		if x.Release != 0 {
 			putChange(&e.out, last.Release, x.Release)
@@ -92,17 +98,23 @@ func (d *decoder) takeKinds() (flags []byte, indexes []uint16) {
 	return flags, indexes
 }
 
-// extended is an entry's extra fields, and its index in the run. They are packed only if the caller wants that entry.
+// extended is the extra fields of an entry that has more than marks, and its index in the run. They are packed only if the caller wants that entry.
 type extended struct {
 	index  int
 	extras entry.Extra
 }
 
-// takeExtras leaves the extra fields in d.extended, given what takeKinds gave.
+// takeExtras leaves the flags in d.flagsAt and any other extra fields in d.extended, given what takeKinds gave.
 func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
+	if d.flagged = len(flags); d.flagged > 0 {
+		clear(d.flagsAt[:d.count])
+	}
 	var last entry.Extra
 	for i := 0; i < len(flags) && !d.Failed; i++ {
 		f := entry.ExtraFlags(flags[i])
+		if d.flagsAt[indexes[i]%Size] = f; f != 0 && f.OnlyMarks() {
+			continue
+		}
 		x := f.Marks()
 		if f&entry.FlagRelease != 0 {
 			x.Release = takeChange(&d.Reader, &last.Release)
@@ -125,7 +137,27 @@ func (d *decoder) takeExtras(flags []byte, indexes []uint16) {
 	}
 }
 
-// packExtended is pack for a run in which some entries have extra fields.
+// packMarked is pack for a run in which some entries have marks, and none has other extra fields.
+func (d *decoder) packMarked(dst entry.Packed, stream entry.Outpost) entry.Packed {
+	at, size := len(dst), d.count*entry.CanonicalHeader+d.flagged+len(d.memos.Text)
+	dst = slices.Grow(dst, size+1)[:at+size+1] // the last entry's flags are written even if it has none
+	ends, start := d.memos.Ends, int32(0)
+	for i, f := range d.flagsAt[:d.count] {
+		body, has := at+entry.CanonicalHeader, (int(f)+0xff)>>8 // 1 if there are flags, without a branch
+		dst[body] = byte(f)
+		end := body + has
+		if len(ends) > 0 && int(ends[0].Entry) == i {
+			end += copy(dst[end:], d.memos.Text[start:ends[0].End])
+			start, ends = ends[0].End, ends[1:]
+		}
+		kind := entry.Kind(d.columns[kindColumn][i]) | entry.Kind(has*entry.Extended)
+		(*entry.Header)(dst[at:body]).Set(d.times.stamps[i], entry.Time(d.times.accepted[i]), entry.Amount(d.numbers[i]), d.payers[i], d.payees[i], stream, kind, end-body)
+		at = end
+	}
+	return dst[:at]
+}
+
+// packExtended is pack for a run in which some entries have more than marks.
 func (d *decoder) packExtended(dst entry.Packed, stream entry.Outpost) entry.Packed {
 	memos, ends, start, extended := string(d.memos.Text), d.memos.Ends, int32(0), d.extended
 	var e entry.Entry
@@ -136,6 +168,8 @@ func (d *decoder) packExtended(dst entry.Packed, stream entry.Outpost) entry.Pac
 		at := len(dst)
 		if dst = append(dst, make([]byte, entry.CanonicalHeader)...); len(extended) > 0 && extended[0].index == i {
 			dst, e.Kind, extended = extended[0].extras.Append(dst), e.Kind|entry.Extended, extended[1:]
+		} else if f := d.flagsAt[i]; f != 0 {
+			dst, e.Kind = append(dst, byte(f)), e.Kind|entry.Extended
 		}
 		dst = append(dst, e.Memo...)
 		(*entry.Header)(dst[at:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(dst)-at-entry.CanonicalHeader)

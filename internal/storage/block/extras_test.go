@@ -54,3 +54,26 @@ func TestUnknownExtraFieldsAreFound(t *testing.T) {
 		}
 	}
 }
+
+// A bank's stream has the mark on nearly every entry.
+func TestMarksAloneComeBackInEveryForm(t *testing.T) {
+	for _, every := range []int{1, 2, 7} {
+		entries := make([]entry.Entry, Size)
+		for i := range entries {
+			entries[i] = entry.Entry{Stamp: entry.Stamp(i + 1), From: 1, To: entry.Account(2 + i%5), Amount: 5, Memo: []string{"", "", "a 1"}[i%3]}
+		}
+		plain := len(Encode(nil, entries, nil))
+		for i := 0; i < Size; i += every {
+			entries[i].Extras = entry.Extra{Detailed: true}.Pack()
+		}
+		data := Encode(nil, entries, nil)
+		if most := map[int]int{1: 8, 2: Size/8 + 24, 7: Size / 12}[every]; len(data)-plain > most {
+			t.Errorf("a mark on every %d takes %d bytes", every, len(data)-plain)
+		}
+		back, err := Decode(nil, data, nil)
+		packed, _, packErr := DecodePacked(nil, 3, data, nil)
+		if err != nil || packErr != nil || !slices.Equal(back, entries) || !slices.Equal(packed, entry.Packed{}.Append(3, entries)) || !slices.Equal(packed.Unpack(nil), entries) {
+			t.Errorf("a mark on every %d came back otherwise: %v, %v", every, err, packErr)
+		}
+	}
+}

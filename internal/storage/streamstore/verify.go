@@ -77,20 +77,22 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 		return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
 	}
 	s.accounts = slices.Grow(s.accounts[:0], 2*p.Count)[:2*p.Count]
-	accounts, i, opens, extended := s.accounts, 0, false, false
-	for h := range s.packed.Headers() {
+	accounts, i, opens, flags := s.accounts, 0, false, entry.ExtraFlags(0)
+	for at := 0; at < len(s.packed); {
+		h := s.packed[at:].First()
 		if h.Stamp() <= last && i > 0 {
 			return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
 		}
 		accounts[i], accounts[i+1] = h.From(), h.To()
-		i, last, extended = i+2, h.Stamp(), extended || h.Extended()
+		i, last, flags, at = i+2, h.Stamp(), flags|s.packed[at:].FirstFlags(), at+h.Size()
 		if kind := h.Kind(); kind != entry.Payment {
 			opens, run.Chooses = opens || kind == entry.Open, run.Chooses || kind == entry.Choice
 			run.Manages = run.Manages || kind > entry.Choice
 			run.keptBytes += h.Size() - entry.CanonicalHeader
 		}
 	}
-	run.Stream, run.First, run.Count, run.Entries, run.Opens, run.Extended = p.Stream, p.First, p.Count, s.packed, opens, extended
+	run.Stream, run.First, run.Count, run.Entries, run.Opens = p.Stream, p.First, p.Count, s.packed, opens
+	run.Extended, run.InDoubt = flags != 0, flags&entry.FlagInDoubt != 0
 	return run, last, nil
 }
 
