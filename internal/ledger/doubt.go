@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/intake"
 )
@@ -34,7 +35,7 @@ func (l *Ledger) followOwnDoubt(c *command) {
 func (l *Ledger) followHeardDoubts(in *intake.Result) {
 	spans := l.streams.Doubts
 	for _, run := range in.Held {
-		if run.InDoubt || spans.Lasts(run.Stream) {
+		if run.Flags&entry.FlagInDoubt != 0 || spans.Lasts(run.Stream) {
 			spans.Follow(run.Stream, run.First, run.Entries)
 		}
 	}

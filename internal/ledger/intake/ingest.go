@@ -76,17 +76,13 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 	for _, f := range in.Forks {
 		report(f.Stream, f.Number, f.AgainstHeld, "'s stream forks at entry %d: %s", f.Number, f.Why)
 	}
-	in.Heard = slices.Clone(known)
+	in.Heard, in.Detailed = slices.Clone(known), ig.lastDetailed(in.Held)
 	for _, run := range in.Held {
 		if run.Opens && run.Stream != ig.Home {
 			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
-		for rest, n := run.Entries, run.First; (run.Manages || run.Extended) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
-			if rest.First().To().Home() == ig.Home && rest.FirstHasDetails() {
-				in.Detailed = slices.Grow(in.Detailed, ig.Outposts-len(in.Detailed))[:ig.Outposts]
-				in.Detailed[run.Stream] = n
-			}
+		for rest, n := run.Entries, run.First; (run.Manages || run.Flags&entry.FlagTerms != 0) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
 			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
 				*in.Reserved.At(h.From()) += more
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {

@@ -21,9 +21,9 @@ const mostQueued = 1 << 15
 // One loop adds to it, and only queues the records. Maintain codes and writes them, and a reader codes any
 // that are left. That keeps their order, so the same calls give the same pages on every replica.
 type Log struct {
-	// hash stands for all that has been added, and last has each rising source's latest key. They belong to the loop that adds.
+	// hash stands for all that has been added, and last is by destination: the latest key that Add has had. They belong to the loop that adds.
 	hash uint64
-	last map[Source]*uint64
+	last [entry.MaxOutposts]uint64
 
 	// added counts the records since the log was opened, and maintained those of them that Maintain has dealt with.
 	added, maintained atomic.Int64
@@ -84,9 +84,9 @@ func hashRecord(hash uint64, source Source, r *Record) uint64 {
 	return max(hash, 1)
 }
 
-// Add appends a record of a source whose keys rise. No Run may be of that source. The record's texts are kept for a moment.
+// Add appends a record of the outpost's own stream, whose keys must rise. The record's texts are kept for a moment.
 func (l *Log) Add(source Source, r *Record) error {
-	last := l.lastOf(source)
+	last := &l.last[source.To]
 	if r.Key <= *last {
 		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, *last)
 	}
@@ -95,19 +95,7 @@ func (l *Log) Add(source Source, r *Record) error {
 	return nil
 }
 
-func (l *Log) lastOf(source Source) *uint64 {
-	last := l.last[source]
-	if last == nil {
-		if l.last == nil {
-			l.last = map[Source]*uint64{}
-		}
-		last = new(uint64)
-		l.last[source] = last
-	}
-	return last
-}
-
-// Run is some records of one source, whose keys rise. A source's runs may come in any order.
+// Run is some records of another stream, whose keys rise. A source's runs may come in any order.
 type Run struct {
 	source  Source
 	records []Record
@@ -154,6 +142,9 @@ func (l *Log) Pages() int64 {
 // The snapshot must list the files of a Checkpoint that was taken along with it.
 func (l *Log) Freeze() func(dst []byte) []byte {
 	state := wire.Uint(nil, l.hash)
+	for _, key := range l.last {
+		state = wire.Uint(state, key)
+	}
 	l.enqueue(0, change{do: func(b *book) { state = b.append(state) }})
 	return func(dst []byte) []byte {
 		l.lock()
@@ -165,10 +156,8 @@ func (l *Log) Freeze() func(dst []byte) []byte {
 // Load reads what Freeze wrote into an empty log, which is not open yet.
 func (l *Log) Load(r *wire.Reader) {
 	l.hash = r.Uint()
-	l.book.read(r)
-	for _, s := range l.book.sources {
-		for _, sh := range s.shelves {
-			*l.lastOf(s.Source) = sh.last
-		}
+	for to := range l.last {
+		l.last[to] = r.Uint()
 	}
+	l.book.read(r)
 }

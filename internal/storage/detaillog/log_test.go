@@ -46,7 +46,7 @@ func fill(t *testing.T, l *Log, runs []int) {
 		}
 		l.AddRun(NewRun(otherSource, records[:20]))
 		l.AddRun(NewRun(otherSource, records[20:]))
-		last := *l.lastOf(ownSource)
+		last := l.last[ownSource.To]
 		for key := last + 2; key <= last+100; key += 2 {
 			must(t, l.Add(ownSource, new(recordOf(key))))
 		}

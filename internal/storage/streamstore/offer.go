@@ -36,8 +36,8 @@ type Run struct {
 	Entries entry.Packed
 	// Opens is false if no entry is an opening, Chooses if none is a Choice, and Manages if none is of a later kind.
 	Opens, Chooses, Manages bool
-	// Extended is false if no entry has extra fields, and InDoubt if none has that one.
-	Extended, InDoubt bool
+	// Flags has at least the extra fields that any entry has.
+	Flags entry.ExtraFlags
 	// Parked means that a held run came from a piece of an earlier Offer.
 	Parked bool
 	// keptBytes is the size of the memos and extra fields in the run's piece, other than those of payments.

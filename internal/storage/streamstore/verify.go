@@ -91,8 +91,7 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 			run.keptBytes += h.Size() - entry.CanonicalHeader
 		}
 	}
-	run.Stream, run.First, run.Count, run.Entries, run.Opens = p.Stream, p.First, p.Count, s.packed, opens
-	run.Extended, run.InDoubt = flags != 0, flags&entry.FlagInDoubt != 0
+	run.Stream, run.First, run.Count, run.Entries, run.Opens, run.Flags = p.Stream, p.First, p.Count, s.packed, opens, flags
 	return run, last, nil
 }
 
