@@ -94,6 +94,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [holds](holds.md): Holds, refunds, cancelled keys and closed accounts.
 - [dated-payments](dated-payments.md): The payee's outpost releases a dated payment by its own clock.
 - [banks](banks.md): Banks that share an outpost.
+- [details](details.md): A payment's references are saved at home, and go only to the payee's outpost.
 - [books](books.md): A bank's books, and one feed for all its accounts.
 - [sheets](sheets.md): Paying a sheet at most once.
 - [control-totals](control-totals.md): Control totals, other columns, names and a run's references.

@@ -20,6 +20,7 @@
 //	dating     dated payments, and their release
 //	banking    the banks that share the outpost
 //	keying     each key's first answer, and guards for keys that were lost
+//	detailing  payments' details, and their parcels
 //	advising   credit advices for an outpost that is far behind
 //	arriving   credits that can be spent as they arrive
 //	recovery   the state of forks and restores: whether the outpost may serve
