@@ -85,10 +85,10 @@ func (w *World) notePaid(home entry.Outpost, r *ledger.Request, a ledger.Answer)
 }
 
 func (w *World) sawDetails(l *ledger.Ledger, rows []ledger.Row, atRest bool) {
-	life := l.Summary().Closings.Current(l.Membership.Home)
+	life := l.Summary().Closings.Current(l.Home)
 	for i := range rows {
 		if row := &rows[i]; !row.To.None() {
-			w.details.Saw(row.ID(), check.DetailsShown{At: l.Membership.Home, Life: life, Payee: row.To.Home(), State: row.DetailsState, Details: row.Details, AtRest: atRest})
+			w.details.Saw(row.ID(), check.DetailsShown{At: l.Home, Life: life, Payee: row.To.Home(), State: row.DetailsState, Details: row.Details, AtRest: atRest})
 		}
 	}
 }
