@@ -42,12 +42,16 @@ type Scrubber struct {
 	List func() []Written
 	// Pace is how many bytes a Step reads, on average and at most.
 	Pace int64
+	// Steps, if set, is the most that a pass may take. The pace of a longer pass is raised to fit.
+	Steps int64
 
 	// pass is what is left of this pass. Its first file has been summed as far as seen.
 	pass   []Written
 	seen   summer
 	credit int64
 	begun  bool
+	// needed is the pace at which this pass ends within Steps.
+	needed int64
 }
 
 type summer struct {
@@ -77,12 +81,19 @@ func (s *summer) Write(data []byte) (int, error) {
 
 // Step goes on from where the last stopped. It stops early at the end of a pass.
 func (s *Scrubber) Step() error {
-	s.credit = min(s.credit, 0) + s.Pace
 	if len(s.pass) == 0 {
 		if s.pass = s.List(); !s.begun && len(s.pass) > 0 {
 			s.pass, s.begun = fromAnywhere(s.pass), true
 		}
+		if s.needed = 0; s.Steps > 0 {
+			var cost int64
+			for _, w := range s.pass {
+				cost += w.Size + alignment
+			}
+			s.needed = cost/s.Steps + 1 + alignment // each step also pays for the read that it begins with
+		}
 	}
+	s.credit = min(s.credit, 0) + max(s.Pace, s.needed)
 	for s.credit > 0 && len(s.pass) > 0 {
 		if err := s.read(); err != nil {
 			// The file may have left the list since the pass began.

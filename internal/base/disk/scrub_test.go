@@ -126,3 +126,23 @@ func TestScrubsThatAreEachCutShortStillReachEveryFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassOverAnyHistoryEndsWithinItsSteps(t *testing.T) {
+	const steps = 20
+	var list []disk.Written
+	for range 30 {
+		file, _ := randomFile(t, 100_000)
+		list = append(list, file)
+	}
+	for _, damaged := range []int{0, 13, len(list) - 1} {
+		list[damaged].Sum++
+		s := disk.Scrubber{FS: vfs.Default, Pace: 10_000, Steps: steps, List: func() []disk.Written { return list }}
+		var err error
+		for step := 0; step < steps && err == nil; step++ {
+			err = s.Step()
+		}
+		if list[damaged].Sum--; !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("with file %d damaged, a pass gave %v", damaged, err)
+		}
+	}
+}

@@ -15,6 +15,8 @@ import (
 const (
 	ownScrubBytes     = 512 << 10
 	machineScrubBytes = 2 << 20
+	// A history of over 0.9 TB is read faster, so that a pass takes five days of steps. That leaves two for the steps that come late.
+	machineScrubSteps = 5 * 86400
 )
 
 // scrubbers read back all that a restart needs. They belong to the files loop.
@@ -25,7 +27,7 @@ func (r *replica) startScrubbers(generation uint64) {
 	r.scrubbers.own = disk.Scrubber{FS: f.fs, Pace: ownScrubBytes, List: func() []disk.Written {
 		return append(r.log.Files(), disk.WrittenWhole(f.path(identityName)), disk.WrittenWhole(f.path(snapshotName)))
 	}}
-	r.scrubbers.machine = disk.Scrubber{FS: f.fs, Pace: machineScrubBytes, List: func() (all []disk.Written) {
+	r.scrubbers.machine = disk.Scrubber{FS: f.fs, Pace: machineScrubBytes, Steps: machineScrubSteps, List: func() (all []disk.Written) {
 		for _, file := range r.g.cold.ownFiles(f.state(generation), r.files) {
 			all = append(all, disk.Written{Path: f.fs.PathJoin(f.state(generation), file.Name), Size: file.Size, Sum: file.Sum, Layout: r.g.config.Machine.Layout(file.Name)})
 		}
