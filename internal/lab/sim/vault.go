@@ -138,7 +138,9 @@ func (t *mount) Put(name string, data []byte) error {
 		v.onPut(name)
 	}
 	v.putAt[name] = w.Sim.Now()
-	v.Sent[path.Base(path.Dir(name))] += int64(len(data))
+	_, within, _ := strings.Cut(name, "/")
+	shelf, _, _ := strings.Cut(within, "/")
+	v.Sent[shelf] += int64(len(data))
 	if t.m.VaultFault == VaultForgetful {
 		return os.ErrDeadlineExceeded
 	}
@@ -182,7 +184,14 @@ func (v *Vault) Objects(kind string) (names []string) {
 	for _, owner := range owners {
 		if strings.HasSuffix(owner, ".simulated") {
 			found, _ := v.List(owner+"/"+kind+"/", "", func() {})
-			names = append(names, found...)
+			for _, name := range found {
+				if len(path.Base(name)) > 2 {
+					names = append(names, name)
+				} else { // a shard's folder
+					within, _ := v.List(name+"/", "", func() {})
+					names = append(names, within...)
+				}
+			}
 		}
 	}
 	return names

@@ -210,19 +210,34 @@ func (a *adder) damagedIn(bases []SnapshotName) (bad []string, err error) {
 		} else if err != nil {
 			return nil, err
 		}
-		extents := m.extents()
-		errs := make([]error, len(extents))
-		a.vault.parallel(len(extents), func(i int) {
-			if errs[i] = a.ctx.Err(); errs[i] == nil {
-				_, errs[i] = a.vault.getExtent(extents[i])
+		if bad, err = a.appendDamaged(bad, m.extents()); err != nil {
+			return nil, err
+		}
+		for i := range m.Settled {
+			files, err := a.vault.getSettled(&m.Settled[i])
+			if err == nil {
+				bad, err = a.appendDamaged(bad, extentsOf(files))
 			}
-		})
-		for i, err := range errs {
-			if damaged(err) {
-				bad = append(bad, extents[i].Name)
-			} else if err != nil {
+			if err != nil && !damaged(err) {
 				return nil, err
 			}
+		}
+	}
+	return bad, nil
+}
+
+func (a *adder) appendDamaged(bad []string, extents []extent) ([]string, error) {
+	errs := make([]error, len(extents))
+	a.vault.parallel(len(extents), func(i int) {
+		if errs[i] = a.ctx.Err(); errs[i] == nil {
+			_, errs[i] = a.vault.getExtent(extents[i])
+		}
+	})
+	for i, err := range errs {
+		if damaged(err) {
+			bad = append(bad, extents[i].Name)
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	return bad, nil

@@ -129,10 +129,7 @@ func (c *curator) adoption(vault *Vault, v *View) (*shipping.Command, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	adopt := &shipping.Adopt{Snapshot: shipping.Snapshot{Upload: name.Upload, Index: name.Index, Sum: name.Sum, Listing: m.size}}
-	for _, f := range m.Files {
-		adopt.Bytes += f.size()
-	}
+	adopt := &shipping.Adopt{Snapshot: shipping.Snapshot{Upload: name.Upload, Index: name.Index, Sum: name.Sum, Bytes: m.bytes(), Listing: m.size}}
 	return &shipping.Command{Adopt: adopt}, nil
 }
 

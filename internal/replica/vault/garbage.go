@@ -14,18 +14,19 @@ func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uin
 		return nil, err
 	}
 	needed, oldest := slices.Clone(kept), keepLog
+	var needless []SnapshotName
 	for _, s := range snapshots {
 		switch {
 		case slices.Contains(kept, s):
 		case slices.Contains(absorbed, s.Lineage):
-			names = append(names, s.String())
+			names, needless = append(names, s.String()), append(needless, s)
 		case s.Lineage != lineage:
 			needed = append(needed, s)
 		case s.Upload < upload:
-			names = append(names, s.String())
+			names, needless = append(names, s.String()), append(needless, s)
 		}
 	}
-	used := map[string]bool{}
+	n := needs{vault: v, used: map[string]bool{}, before: map[uint64]uint64{lineage: upload}}
 	for _, s := range needed {
 		m, err := v.getManifest(s)
 		if damaged(err) && s != kept[0] {
@@ -33,32 +34,100 @@ func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload, keepLog uin
 		} else if err != nil {
 			return nil, err
 		}
-		for _, e := range m.extents() {
-			used[e.Name] = true
-		}
-		if s.Lineage == lineage {
+		if n.add(m); s.Lineage == lineage {
 			oldest = min(oldest, s.Index)
 		}
 	}
 	for _, ancestor := range absorbed {
-		if names, err = v.appendUnused(names, ancestor, used, math.MaxUint64, math.MaxUint64); err != nil {
-			return nil, err
-		}
+		n.before[ancestor] = math.MaxUint64
 	}
-	return v.appendUnused(names, lineage, used, upload, oldest)
-}
-
-// appendUnused appends a lineage's unused extents from before an upload, and its log from before the index oldest.
-func (v *Vault) appendUnused(names []string, lineage uint64, used map[string]bool, upload, oldest uint64) ([]string, error) {
-	extents, err := list(v, extentShelf, join(lineage), "", parseExtentName)
+	places, err := n.placesToSweep(needless, upload)
+	for i := 0; i < len(places) && err == nil; i++ {
+		names, err = n.appendUnused(names, places[i])
+	}
+	for i := 0; i < len(absorbed) && err == nil; i++ {
+		names, err = v.appendOldLog(names, absorbed[i], math.MaxUint64)
+	}
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range extents {
-		if e.upload < upload && !used[e.text] {
+	return v.appendOldLog(names, lineage, oldest)
+}
+
+// needs is what some manifests use.
+type needs struct {
+	vault *Vault
+	// manifests begins with the one that must be intact, and used has the extents that they name themselves.
+	manifests []*manifest
+	used      map[string]bool
+	// before has, for each lineage that is pruned, the first upload that is spared.
+	before map[uint64]uint64
+}
+
+func (n *needs) add(m *manifest) {
+	n.manifests = append(n.manifests, m)
+	for _, e := range m.extents() {
+		n.used[e.Name] = true
+	}
+}
+
+// placesToSweep gives the folders in which the needless snapshots leave something behind. One more takes its turn at each upload,
+// for what was left by an upload that was given up, or by a crash while pruning. A backup is seldom trimmed, so all of it is swept.
+func (n *needs) placesToSweep(needless []SnapshotName, upload uint64) ([]shard, error) {
+	places := []shard{loose, shard(upload % shards)}
+	for s := shard(0); s < shards && n.vault.Kind == KindBackup; s++ {
+		places = append(places, s)
+	}
+	for _, name := range needless {
+		m, err := n.vault.getManifest(name)
+		if damaged(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, e := range m.extents() {
+			if !n.used[e.Name] {
+				places = append(places, e.shard())
+			}
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places), nil
+}
+
+// appendUnused appends the extents of one folder that are needless.
+func (n *needs) appendUnused(names []string, place shard) ([]string, error) {
+	listed, err := n.vault.listExtents(place)
+	if err != nil {
+		return nil, err
+	}
+	listed = slices.DeleteFunc(listed, func(e extentName) bool { return e.upload >= n.before[e.lineage] || n.used[e.text] })
+	inLists := map[string]bool{}
+	for i, m := range n.manifests {
+		list := m.settledIn(place)
+		if list == nil || len(listed) == 0 || inLists[list.List.Name] {
+			continue
+		}
+		files, err := n.vault.getSettled(list)
+		if damaged(err) && i == 0 { // the read-back will have it sent again
+			return names, nil
+		} else if err != nil && !damaged(err) {
+			return nil, err
+		}
+		for _, e := range append(extentsOf(files), list.List) {
+			inLists[e.Name] = true
+		}
+	}
+	for _, e := range listed {
+		if !inLists[e.text] {
 			names = append(names, extentShelf+e.text)
 		}
 	}
+	return names, nil
+}
+
+// appendOldLog appends a lineage's log from before the index oldest.
+func (v *Vault) appendOldLog(names []string, lineage, oldest uint64) ([]string, error) {
 	log, err := v.listLog(lineage, 0)
 	if err != nil {
 		return nil, err

@@ -197,6 +197,8 @@ type reading struct {
 	name      SnapshotName
 	withFiles bool
 	to        layer
+	// left has the files that stay in the vault.
+	left map[string]bool
 
 	last   raftlog.Point
 	commit uint64
@@ -217,9 +219,8 @@ func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) e
 		return err
 	}
 	if r.withFiles {
-		var files []file
-		if files, err = r.wanted(m.Files[1:], description.Bytes()); err == nil {
-			err = r.layFiles(files)
+		if m, err = r.wanted(m, description.Bytes()); err == nil {
+			err = r.vault.eachFile(m, r.layFile)
 		}
 	}
 	if err == nil {
@@ -234,15 +235,15 @@ func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) e
 	return r.to.Finish(description.Bytes())
 }
 
-func (r *reading) layFiles(files []file) error {
-	errs := make([]error, len(files))
-	r.vault.parallel(len(files), func(i int) {
-		out, err := r.to.Create(files[i].Name)
-		if errs[i] = err; err == nil {
-			errs[i] = errors.Join(r.copyFile(out, files[i]), out.Close())
-		}
-	})
-	return cmp.Or(errs...)
+func (r *reading) layFile(f file) error {
+	if r.left[f.Name] {
+		return nil
+	}
+	out, err := r.to.Create(f.Name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.copyFile(out, f), out.Close())
 }
 
 func (r *reading) copyFile(to io.Writer, f file) error {

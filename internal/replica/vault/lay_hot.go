@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,36 +22,54 @@ func (v *Vault) LayHot(ctx context.Context, lineage uint64, fs vfs.FS, dir strin
 
 type hotLayer struct{ *raftgroup.Layer }
 
-// wanted drops the files that may be left in the vault. A file that is new in this snapshot may not: if it
+// wanted notes the files that may be left in the vault, and drops the lists that have no others. A file that is new in this snapshot may not be left: if it
 // is damaged, the snapshot before and the log can still make it, but only until the outpost has gone on from here.
-func (r *reading) wanted(files []file, description []byte) ([]file, error) {
+func (r *reading) wanted(m *manifest, description []byte) (*manifest, error) {
 	to, hot := r.to.(hotLayer)
 	if !hot {
-		return files, nil
+		return m, nil
 	}
-	before, err := r.sizesBefore()
+	before, err := r.snapshotBefore()
 	if err != nil {
 		return nil, err
 	}
-	left, err := to.Defer(description, func(f disk.File) bool { return before == nil || before[f.Name] == f.Size })
-	return slices.DeleteFunc(slices.Clone(files), func(f file) bool { return left[f.Name] }), err
+	recent := map[string]bool{}
+	for _, f := range m.Files {
+		recent[f.Name] = true
+	}
+	var unread error
+	var leftIn [shards]int
+	r.left, err = to.Defer(description, func(f disk.File) bool {
+		if before == nil {
+			return true
+		}
+		if now, then := m.settledIn(shardOf(f.Name)), before.manifest.settledIn(shardOf(f.Name)); !recent[f.Name] && now != nil && then != nil && *now == *then {
+			return true
+		}
+		earlier, err := before.find(f.Name)
+		if !damaged(err) {
+			unread = cmp.Or(unread, err)
+		}
+		return earlier.size() == f.Size
+	})
+	for name := range r.left {
+		if !recent[name] {
+			leftIn[shardOf(name)]++
+		}
+	}
+	rest := *m
+	rest.Settled = slices.DeleteFunc(slices.Clone(m.Settled), func(s settled) bool { return leftIn[s.List.shard()] == s.Files })
+	return &rest, cmp.Or(err, unread)
 }
 
-// sizesBefore gives the files of the last snapshot before this one that can be read, or nil if there is none.
-func (r *reading) sizesBefore() (map[string]int64, error) {
+// snapshotBefore gives the last snapshot before this one that can be read, or nil if there is none.
+func (r *reading) snapshotBefore() (*finder, error) {
 	names, err := r.vault.listSnapshots(r.name.Lineage)
 	for _, name := range names[slices.Index(names, r.name)+1:] {
 		m, err := r.vault.getManifest(name)
-		if damaged(err) {
-			continue
-		} else if err != nil {
-			return nil, err
+		if !damaged(err) {
+			return &finder{vault: r.vault, manifest: m}, err
 		}
-		sizes := map[string]int64{}
-		for _, f := range m.Files {
-			sizes[f.Name] = f.size()
-		}
-		return sizes, nil
 	}
 	return nil, err
 }

@@ -3,7 +3,6 @@ package vault
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"meridian.example/meridian/internal/base/disk"
 )
@@ -35,8 +34,9 @@ type manifest struct {
 	Term uint64 `json:"term"`
 	// Origin is raftgroup.HeldSnapshot's.
 	Origin []byte `json:"origin"`
-	// Files begins with the snapshot's description, which has no name.
-	Files []file `json:"files"`
+	// Files begins with the snapshot's description, which has no name. The files that have not changed lately are in Settled, in order of shard.
+	Files   []file    `json:"files"`
+	Settled []settled `json:"settled,omitempty"`
 
 	// size is that of the object, if it was read from one.
 	size int64
@@ -46,7 +46,9 @@ type file struct {
 	Name string `json:"name"`
 	// Sum is the CRC-32C that the snapshot has for the file. It shows damage, but doesn't tell two files
 	// apart: in a file of checksummed records it depends only on their lengths.
-	Sum     uint32   `json:"sum"`
+	Sum uint32 `json:"sum"`
+	// Content does tell them apart, unless it is 0.
+	Content uint64   `json:"content,string,omitempty"`
 	Extents []extent `json:"extents"`
 }
 
@@ -57,7 +59,7 @@ func (f *file) size() (size int64) {
 	return size
 }
 
-// extent is an object with the next bytes of a file. Its name has the lineage, the upload and the hash of those bytes.
+// extent is an object with the next bytes of a file. Its name has any shard, the lineage, the upload and the hash of those bytes.
 type extent struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
@@ -84,17 +86,38 @@ func (v *Vault) getManifest(name SnapshotName) (*manifest, error) {
 		return nil, err
 	}
 	m.size = int64(size)
-	if len(m.Files) == 0 || slices.ContainsFunc(m.extents(), func(e extent) bool { return strings.Contains(e.Name, "/") }) {
+	if len(m.Files) == 0 || slices.ContainsFunc(m.extents(), func(e extent) bool { return !e.valid() }) ||
+		slices.ContainsFunc(m.Settled, func(s settled) bool { return s.List.shard() == loose }) {
 		return nil, disk.Corruptf("%s in %s is malformed", name, v)
 	}
 	return m, nil
 }
 
-func (m *manifest) extents() (all []extent) {
-	for _, f := range m.Files {
+// extents gives those that the manifest itself names, which include its lists of settled files.
+func (m *manifest) extents() []extent {
+	all := extentsOf(m.Files)
+	for _, s := range m.Settled {
+		all = append(all, s.List)
+	}
+	return all
+}
+
+func extentsOf(files []file) (all []extent) {
+	for _, f := range files {
 		all = append(all, f.Extents...)
 	}
 	return all
+}
+
+// bytes adds up the sizes of all the files.
+func (m *manifest) bytes() (total int64) {
+	for _, f := range m.Files {
+		total += f.size()
+	}
+	for _, s := range m.Settled {
+		total += s.Bytes
+	}
+	return total
 }
 
 func (v *Vault) getExtent(e extent) ([]byte, error) {

@@ -107,7 +107,7 @@ func (v *Vault) getSealed(name string) (wire.Reader, error) {
 	if err == nil {
 		data, err = disk.Unseal(name+" in "+v.String(), data)
 	}
-	if err == nil {
+	if err == nil && (data[0] != shardedVersion || !strings.HasPrefix(name, snapshotShelf)) {
 		err = disk.CheckVersion(name, data[0], version)
 	}
 	if err != nil {
@@ -121,11 +121,17 @@ func (v *Vault) getSealed(name string) (wire.Reader, error) {
 }
 
 func (v *Vault) putJSON(name string, value any) (size int, err error) {
+	return v.putJSONAs(version, name, value)
+}
+
+func (v *Vault) putJSONAs(version byte, name string, value any) (size int, err error) {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return 0, err
 	}
-	data := disk.Seal(append(v.begin(nil, name), text...), 0)
+	data := append(v.begin(nil, name), text...)
+	data[0] = version
+	data = disk.Seal(data, 0)
 	return len(data), v.put(name, data)
 }
 

@@ -56,8 +56,8 @@ type partReader struct {
 type Parts struct {
 	vault   *Vault
 	lineage uint64
-	// files are those of the snapshot that had the last part, and data is the last extent that was read.
-	files map[string]file
+	// files is of the snapshot that had the last part, and data is the last extent that was read.
+	files *finder
 	last  extent
 	data  []byte
 }
@@ -87,10 +87,7 @@ func (ps *Parts) read(p transfer.Part) ([]byte, error) {
 	for _, name := range names {
 		var m *manifest
 		if m, err = ps.vault.getManifest(name); err == nil {
-			ps.files = make(map[string]file, len(m.Files))
-			for _, f := range m.Files {
-				ps.files[f.Name] = f
-			}
+			ps.files = &finder{vault: ps.vault, manifest: m}
 			data, err = ps.readListed(p)
 		}
 		if failure = cmp.Or(failure, err); data != nil || err != nil && !damaged(err) {
@@ -101,8 +98,15 @@ func (ps *Parts) read(p transfer.Part) ([]byte, error) {
 }
 
 func (ps *Parts) readListed(p transfer.Part) (part []byte, err error) {
+	if ps.files == nil {
+		return nil, nil
+	}
+	f, err := ps.files.find(p.Name)
+	if err != nil {
+		return nil, err
+	}
 	from, end, at := p.Offset, p.Offset+p.Size, int64(0)
-	for _, e := range ps.files[p.Name].Extents {
+	for _, e := range f.Extents {
 		if at < end && at+e.Size > from {
 			if e != ps.last {
 				ps.last = extent{}

@@ -1,18 +1,19 @@
 package vault
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/ledger/shipping"
 )
 
 const (
-	// readBackBytes is read in each second, of the files and of the log. It is the pace of a replica's own scrub: 180 GB a day.
+	// readBackBytes is read in each second, of the files and of the log. It is the least pace of a replica's own scrub: 180 GB a day.
 	readBackBytes = 2 << 20
+	// readBackSteps is the most seconds' worth that a pass over the files takes, so a large vault is read faster.
+	// The reads themselves may take as long again, and the pass still ends within a week.
+	readBackSteps = 7 * 86400 / 2
 	// leastRead is what an object counts for, however small it is.
 	leastRead = 128 << 10
 	// maxAvoided bounds the replicated state. Further damage is found after the next upload.
@@ -25,9 +26,7 @@ type readBack struct {
 	rewind func(index uint64)
 	log    *slog.Logger
 
-	// extents is the snapshot's in order of name, and nextExtent the name from which to go on.
-	extents    []extent
-	nextExtent string
+	extentPass
 	// objects is the log's, which runs on from start and must reach end. nextEntry is the index from which to go on.
 	objects               []logName
 	start, end, nextEntry uint64
@@ -35,8 +34,6 @@ type readBack struct {
 	bad []logName
 	// lost is the site's.
 	lost *atomic.Uint64
-	// owed is how much more was read than the pace allows.
-	owed int64
 }
 
 // plan takes in a listing. It finds what is missing at once, and leaves the rest to step.
@@ -48,29 +45,8 @@ func (r *readBack) plan(e *evidence, snapshot SnapshotName, start, settled, end,
 	} else if err != nil {
 		return nil, err
 	}
-	listed, err := list(e.vault, extentShelf, "", "", func(name string) (string, bool) { return name, true })
-	if err != nil {
-		return nil, err
-	}
-	first := r.extents == nil
-	r.extents = slices.Compact(slices.SortedFunc(slices.Values(m.extents()), func(a, b extent) int { return strings.Compare(a.Name, b.Name) }))
-	for _, x := range r.extents {
-		if _, found := slices.BinarySearch(listed, x.Name); found {
-			continue
-		}
-		// The listing may only lag, and a download here would not be paced.
-		if err := e.vault.store.Probe(e.vault.root + extentShelf + x.Name); err == nil {
-			continue
-		}
-		if damage, err := r.readExtent(e.vault, x); damage != nil || err != nil {
-			return damage, err
-		}
-	}
-	switch {
-	case first: // so that frequent failovers leave none unread
-		r.nextExtent = r.extents[random%uint64(len(r.extents))].Name
-	case r.nextExtent > r.extents[len(r.extents)-1].Name:
-		r.nextExtent = ""
+	if damage, err := r.extentPass.plan(e.vault, m, random); damage != nil || err != nil {
+		return damage, err
 	}
 	if r.nextEntry > r.end {
 		r.nextEntry = 0
@@ -123,32 +99,5 @@ func (r *readBack) step(v *Vault) (*shipping.Damage, error) {
 			budget -= int64(len(e.Data))
 		}
 	}
-	for r.owed = max(r.owed-readBackBytes, 0); r.owed < readBackBytes; {
-		at, _ := slices.BinarySearchFunc(r.extents, r.nextExtent, func(x extent, name string) int { return strings.Compare(x.Name, name) })
-		if at == len(r.extents) {
-			break
-		}
-		x := r.extents[at]
-		if damage, err := r.readExtent(v, x); damage != nil || err != nil {
-			return damage, err
-		}
-		r.nextExtent, r.owed = x.Name+"\x00", r.owed+max(x.Size, leastRead)
-	}
-	return nil, nil
-}
-
-// readExtent reports a damaged extent, and those of its successors that are damaged too.
-func (r *readBack) readExtent(v *Vault, x extent) (*shipping.Damage, error) {
-	_, err := v.getExtent(x)
-	if !damaged(err) {
-		return nil, err
-	}
-	damage := &shipping.Damage{What: fmt.Sprint(err), Extents: []string{x.Name}}
-	for _, next := range r.extents[slices.Index(r.extents, x)+1:] {
-		if _, err := v.getExtent(next); !damaged(err) || len(damage.Extents) == maxAvoided {
-			break
-		}
-		damage.Extents = append(damage.Extents, next.Name)
-	}
-	return damage, nil
+	return r.extentPass.step(v)
 }

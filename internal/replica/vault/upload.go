@@ -1,19 +1,25 @@
 package vault
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup"
-	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
-// extentBytes is the most that an upload holds in memory. It makes 43,000 objects of a year's 170 GB.
-const extentBytes = 4 << 20
+const (
+	// extentBytes is the most that an upload holds in memory.
+	extentBytes = 4 << 20
+	// recentLines is how many files and extents a manifest may list, in 100 KB, before the files that have not changed settle.
+	recentLines = 1024
+	// mostResent is how many extents' worth one upload may send again to merge them, though it finishes a file that it has begun.
+	// That spreads the work on a vault of an earlier format over many snapshots.
+	mostResent = 256
+)
 
 // uploadPlan says what an upload may rely on.
 type uploadPlan struct {
@@ -22,43 +28,61 @@ type uploadPlan struct {
 	bases []SnapshotName
 	// avoid lists extents that are damaged.
 	avoid []string
-	// trustOrigin skips reading what a base has from the same copy of a file.
+	// trustOrigin skips reading what a base has from the same copy of a file, or with the same sums.
 	trustOrigin bool
+	// trustShards skips looking whether the shards still have what the base lists.
+	trustShards bool
 	extentBytes int64
 }
 
-// upload sends a snapshot, an extent at a time. It sends no bytes that a base has in the same place of the same file.
+// upload sends a snapshot, an extent at a time. Of the bytes that a base has in the same place of the same file, it sends only those that it merges.
+// It changes no object, so a crash leaves the earlier snapshots whole.
 type upload struct {
 	uploadPlan
 	vault *Vault
 	held  *raftgroup.HeldSnapshot
-	// stored has the name of each usable extent, by its hash.
-	stored map[string]string
-	// earlier has each file of the best base that could be read, and trusted says that it has the same origin.
-	earlier map[string]file
-	trusted bool
+	// sharded says that the snapshot is of format 7, so that nothing which can't read shards still works on the vault.
+	sharded bool
+	// base is the best that could be read, and is empty if there is none. recent has its Files by name.
+	base       manifest
+	recent     map[string]file
+	sameOrigin bool
+	// crowded says that the base lists enough for files to settle.
+	crowded bool
+	loose   *stock
 
+	// waiting has the files of the shards that have not been begun, in order of shard.
+	waiting []raftgroup.HeldFile
+	shard   *shardUpload
+	file    *fileUpload
+	next    manifest
+	lines   int64
+	buf     []byte
+	// sent counts all bytes, and resent those that a base had.
+	sent, resent int64
+}
+
+// shardUpload is an upload's progress in one shard.
+type shardUpload struct {
+	*stock
 	files []raftgroup.HeldFile
-	// done has the files that have been begun, and seen is how much of the last has been covered.
-	done []file
-	seen transfer.File
-	buf  []byte
-	sent int64
+	// unread is the base's list while there has been no need to read it, and passed has the files that it is sure to match.
+	unread *settled
+	passed []raftgroup.HeldFile
+	// earlier has the files of the base's list once it has been read, and settled those of the new one.
+	earlier map[string]file
+	settled []file
 }
 
 func (v *Vault) newUpload(plan uploadPlan, held *raftgroup.HeldSnapshot) (*upload, error) {
-	u := &upload{uploadPlan: plan, vault: v, held: held, stored: map[string]string{}}
-	u.files = append([]raftgroup.HeldFile{held.Description}, held.Files...)
-	listed, err := list(v, extentShelf, "", "", parseExtentName)
-	if err != nil {
+	u := &upload{uploadPlan: plan, vault: v, held: held, recent: map[string]file{}}
+	u.next = manifest{Term: held.Point.Term, Origin: []byte(held.Origin)}
+	u.sharded = slices.ContainsFunc(held.Files, func(f raftgroup.HeldFile) bool { return f.Extents.Bytes > 0 })
+	u.waiting = slices.SortedStableFunc(slices.Values(held.Files), func(a, b raftgroup.HeldFile) int { return cmp.Compare(u.homeOf(a), u.homeOf(b)) })
+	u.loose = u.newStock(loose)
+	u.shard = &shardUpload{stock: u.loose, files: []raftgroup.HeldFile{held.Description}}
+	if err := u.loose.list(); err != nil {
 		return nil, err
-	}
-	usable := map[string]bool{}
-	for _, name := range listed {
-		usable[name.text] = !slices.Contains(plan.avoid, name.text)
-		if name.lineage == plan.lineage && name.upload == plan.number { // it was interrupted
-			u.stored[extent{Name: name.text}.hash()] = name.text
-		}
 	}
 	for _, name := range plan.bases {
 		base, err := v.getManifest(name)
@@ -67,80 +91,192 @@ func (v *Vault) newUpload(plan uploadPlan, held *raftgroup.HeldSnapshot) (*uploa
 		} else if err != nil {
 			return nil, err
 		}
-		for _, e := range base.extents() {
-			if usable[e.Name] {
-				u.stored[e.hash()] = e.Name
-			}
-		}
-		if u.earlier == nil {
-			u.earlier, u.trusted = map[string]file{}, plan.trustOrigin && held.Origin != "" && string(base.Origin) == held.Origin
+		if u.loose.offer(base.extents()...); u.base.Files == nil {
+			u.base, u.sameOrigin = *base, held.Origin != "" && string(base.Origin) == held.Origin
+			u.crowded = int64(len(base.Files)+len(extentsOf(base.Files[1:]))) > u.mostLines()
 			for _, f := range base.Files[1:] {
-				u.earlier[f.Name] = f
+				u.recent[f.Name] = f
 			}
 		}
 	}
 	return u, nil
 }
 
-func (u *upload) putManifest() error {
-	m := manifest{Term: u.held.Point.Term, Origin: []byte(u.held.Origin), Files: u.done}
-	name := SnapshotName{u.lineage, u.number, u.held.Point.Index, xxh3.Hash(fmt.Append(nil, m))}
-	size, err := u.vault.putJSON(name.String(), m)
-	u.sent += int64(size)
-	return err
+// mostLines is lower where extents are small, as in tests.
+func (u *upload) mostLines() int64 {
+	return min(max(u.extentBytes*recentLines/extentBytes, 16), recentLines)
 }
 
-// step reads at most one extent, and sends it if it is new. The last step sends the manifest.
+func (u *upload) homeOf(f raftgroup.HeldFile) shard {
+	if !u.sharded || f.Name == "" {
+		return loose
+	}
+	return shardOf(f.Name)
+}
+
+// step reads or sends at most one extent or list. The last step sends the manifest.
 // A step that fails may be tried again, unless the error is damage.
 func (u *upload) step() (done bool, err error) {
-	for len(u.done) == 0 || u.seen.Size == u.files[len(u.done)-1].Size {
-		if n := len(u.done); n > 0 && u.seen.Sum != u.files[n-1].Sum {
-			return false, disk.Corruptf("the replica's file %q has changed since its snapshot was saved", u.files[n-1].Name)
-		}
-		if len(u.done) == len(u.files) {
-			err := u.putManifest()
+	for err == nil {
+		switch s, f := u.shard, u.file; {
+		case f != nil && len(f.cuts) == 0:
+			err = u.endFile()
+		case f != nil && f.trusted && f.cuts[0].asBefore() && u.stockOf(f.cuts[0]).usable(f.cuts[0].old[0]):
+			f.add(f.cuts[0].old[0], nil)
+		case f != nil:
+			return false, u.sendCut()
+		case s.unread != nil && s.passed == nil:
+			return false, u.readSettled()
+		case len(s.files) > 0:
+			u.beginFile()
+		case len(s.settled) > 0:
+			return false, u.sendSettled()
+		case s.unread != nil:
+			u.next.Settled, s.unread = append(u.next.Settled, *s.unread), nil
+		case len(u.waiting) > 0:
+			if err = u.beginShard(); !u.trustShards {
+				return false, err
+			}
+		default:
+			err = u.putManifest()
 			return err == nil, err
 		}
-		u.beginFile()
 	}
-	return false, u.nextExtent()
+	return false, err
+}
+
+func (u *upload) beginShard() error {
+	home := u.homeOf(u.waiting[0])
+	s := &shardUpload{stock: u.loose, unread: u.base.settledIn(home)}
+	if home != loose {
+		if s.stock = u.newStock(home); !u.trustShards && u.base.Files != nil {
+			if err := s.list(); err != nil {
+				return err
+			}
+		}
+	}
+	var marks uint64
+	for ; len(u.waiting) > 0 && u.homeOf(u.waiting[0]) == home; u.waiting = u.waiting[1:] {
+		f := u.waiting[0]
+		if old, recent := u.recent[f.Name]; recent {
+			s.files = append(s.files, f)
+			s.offer(old.Extents...)
+		} else {
+			s.passed, marks = append(s.passed, f), marks+markOf(f.Name, contentOf(&f.File))
+		}
+	}
+	if s.unread == nil || s.unread.Sum != marks || !u.trustOrigin || !u.trustShards {
+		s.unpass()
+	}
+	u.shard = s
+	return nil
+}
+
+// unpass has the base's list read, and all the shard's files looked at.
+func (s *shardUpload) unpass() { s.files, s.passed = append(s.files, s.passed...), nil }
+
+// readSettled takes a damaged list for an empty one, whose files are then sent again.
+func (u *upload) readSettled() error {
+	s := u.shard
+	files, err := u.vault.getSettled(s.unread)
+	if err == nil {
+		s.offer(append(extentsOf(files), s.unread.List)...)
+	} else if !damaged(err) {
+		return err
+	}
+	s.unread, s.earlier = nil, map[string]file{}
+	for _, f := range files {
+		s.earlier[f.Name] = f
+	}
+	return nil
 }
 
 func (u *upload) beginFile() {
-	source := u.files[len(u.done)]
-	next, old := file{Name: source.Name, Sum: source.Sum}, u.earlier[source.Name]
-	u.seen = transfer.File{}
-	lost := func(e extent) bool { return u.stored[e.hash()] != e.Name }
-	if u.trusted && old.size() <= source.Size && !slices.ContainsFunc(old.Extents, lost) {
-		next.Extents, u.seen.Size, u.seen.Sum = slices.Clone(old.Extents), old.size(), old.Sum
+	s := u.shard
+	source := s.files[0]
+	f := &fileUpload{source: source, file: file{Name: source.Name, Sum: source.Sum, Content: contentOf(&source.File)}}
+	old, wasSettled := s.earlier[source.Name]
+	if !wasSettled {
+		old = u.recent[source.Name]
 	}
-	u.done = append(u.done, next)
+	same := f.file.Content != 0 && f.file.Content == old.Content
+	if f.trusted = u.trustOrigin && (same || u.sameOrigin && old.size() <= source.Size); f.trusted {
+		f.seen.Size, f.seen.Sum = old.size(), old.Sum
+	}
+	g := cutting{extentBytes: u.extentBytes, home: s.place, merges: true}
+	g.settles = same && (wasSettled || u.crowded) || f.file.Content != 0 && u.lines+source.Size/u.extentBytes > 2*u.mostLines()
+	if f.cuts = g.cuts(old.Extents, source.Size); resent(f.cuts) > 0 && u.resent >= mostResent*u.extentBytes {
+		g.merges, g.settles = false, g.settles && wasSettled
+		f.cuts = g.cuts(old.Extents, source.Size)
+	}
+	if f.settles = g.settles; f.settles && s.passed != nil {
+		s.unpass()
+		return
+	}
+	s.files, u.file, u.resent = s.files[1:], f, u.resent+resent(f.cuts)
 }
 
-// nextExtent cuts the file where the base did, so that the same bytes have the same hash.
-func (u *upload) nextExtent() error {
-	source, f := u.files[len(u.done)-1], &u.done[len(u.done)-1]
-	size := u.extentBytes
-	if old := u.earlier[f.Name].Extents; len(f.Extents) < len(old) {
-		size = min(max(old[len(f.Extents)].Size, 1), maxObject)
+func (u *upload) stockOf(c cut) *stock {
+	if c.place == loose {
+		return u.loose
 	}
-	size = min(size, source.Size-u.seen.Size)
-	u.buf = slices.Grow(u.buf[:0], int(size))[:size]
-	if _, err := io.ReadFull(io.NewSectionReader(source.Content, u.seen.Size, size), u.buf); err != nil {
-		return fmt.Errorf("read the replica's file %q: %w", f.Name, err)
+	return u.shard.stock
+}
+
+func (u *upload) sendCut() (err error) {
+	f := u.file
+	if u.buf, err = f.read(u.buf); err != nil {
+		return err
 	}
-	sum := hash(u.buf)
-	name, stored := u.stored[sum]
-	if !stored {
-		name = join(u.lineage, u.number) + "-" + sum
-		if err := u.vault.put(extentShelf+name, u.buf); err != nil {
-			return err
-		}
-		u.stored[sum], u.sent = name, u.sent+size
+	e, sent, err := u.stockOf(f.cuts[0]).store(u.buf)
+	if u.sent += sent; err == nil {
+		f.add(e, u.buf)
 	}
-	f.Extents = append(f.Extents, extent{name, size})
-	_, _ = u.seen.Write(u.buf) // it only counts
+	return err
+}
+
+func (u *upload) endFile() error {
+	f := u.file
+	switch {
+	case f.seen.Sum != f.source.Sum:
+		return f.changed()
+	case f.settles:
+		u.shard.settled = append(u.shard.settled, f.file)
+	default:
+		u.next.Files, u.lines = append(u.next.Files, f.file), u.lines+1+int64(len(f.file.Extents))
+	}
+	u.file = nil
 	return nil
+}
+
+func (u *upload) sendSettled() error {
+	s := u.shard
+	slices.SortFunc(s.settled, func(a, b file) int { return cmp.Compare(a.Name, b.Name) })
+	data, err := json.Marshal(s.settled)
+	if err != nil {
+		return err
+	}
+	list, sent, err := s.store(data)
+	if err != nil {
+		return err
+	}
+	next := settled{List: list, Files: len(s.settled)}
+	for _, f := range s.settled {
+		next.Bytes, next.Sum = next.Bytes+f.size(), next.Sum+markOf(f.Name, f.Content)
+	}
+	u.next.Settled, u.sent, s.settled = append(u.next.Settled, next), u.sent+sent, nil
+	return nil
+}
+
+func (u *upload) putManifest() error {
+	name := SnapshotName{u.lineage, u.number, u.held.Point.Index, xxh3.Hash(fmt.Append(nil, u.next))}
+	as := byte(version)
+	if u.sharded {
+		as = shardedVersion
+	}
+	size, err := u.vault.putJSONAs(as, name.String(), u.next)
+	u.sent += int64(size)
+	return err
 }
 
 // foreignBases lists other lineages' snapshots, the best first for a lineage that has none of its own. Only a lineage prunes

@@ -111,7 +111,7 @@ func (u *uploader) begin(v *View) (err error) {
 		return nil
 	}
 	s, vault := &v.State, u.found.vault
-	plan := uploadPlan{lineage: v.Lineage, number: s.Upload.Number, trustOrigin: !u.doubted, extentBytes: u.Options.ExtentBytes}
+	plan := uploadPlan{lineage: v.Lineage, number: s.Upload.Number, trustOrigin: !u.doubted, trustShards: s.Damage == nil && len(s.Snapshots) > 0, extentBytes: u.Options.ExtentBytes}
 	for _, kept := range s.Snapshots {
 		plan.bases = append(plan.bases, snapshotName(v.Lineage, kept))
 	}

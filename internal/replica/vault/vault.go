@@ -21,6 +21,8 @@ import (
 const (
 	// version begins every object but an extent.
 	version = 1
+	// shardedVersion begins a manifest of format 7 instead. An earlier release would take its settled files for garbage.
+	shardedVersion = 2
 	// markerName is the object that makes a store a vault.
 	markerName = "meridian-vault.json"
 	maxObject  = 128 << 20
