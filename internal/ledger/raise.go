@@ -27,6 +27,9 @@ func (l *Ledger) followFormat() {
 	l.streams.Finalizer.ChecksOrder = l.format.Get() >= Format7
 	l.streams.Store.SetReadable(l.format.Get().Readable())
 	l.streams.Store.SetWritable(l.streams.CommonFormat.Blocks())
+	if l.format.Get() >= Format7 {
+		l.streams.Store.BindVolumes()
+	}
 	if l.format.Get() >= Format4 {
 		l.streams.Store.LiftCaps()
 		l.keys.PlaceSeals()

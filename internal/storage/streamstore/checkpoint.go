@@ -65,6 +65,9 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	if err := c.store.files.sync(extents); err != nil {
 		return nil, nil, err
 	}
+	for _, st := range c.view.streams {
+		st.sealed.rest(c.store.layout)
+	}
 	for _, e := range extents {
 		files = append(files, disk.File{Name: e.file.Name(), Size: e.size, Cold: c.cold[e.file]})
 	}
@@ -83,9 +86,7 @@ func (c *Checkpoint) Release() (err error) {
 
 func (v *View) segments() (extents []extent) {
 	for _, st := range v.streams {
-		for _, seg := range st.sealed.segments {
-			extents = append(extents, seg.extent)
-		}
+		extents = st.sealed.appendFiles(extents)
 	}
 	return extents
 }

@@ -146,7 +146,7 @@ func TestManifestIsChecked(t *testing.T) {
 		}
 	}
 	future := slices.Clone(saved.manifest[:len(saved.manifest)-disk.SumSize])
-	future[0] = payeesVersion + 1
+	future[0] = volumesVersion + 1
 	if _, err := Open(fs, testDir, small, disk.Seal(future, 0)); !errors.Is(err, disk.ErrVersion) || errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("a later version gives %v", err)
 	}

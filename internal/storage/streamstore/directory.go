@@ -12,10 +12,14 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// directory owns the store's files, all of which stay open.
+// mostOpen is how many finished files have a descriptor. Ten years make 11,000 of them.
+const mostOpen = 256
+
+// directory owns the store's files.
 type directory struct {
-	fs   vfs.FS
-	path string
+	fs      vfs.FS
+	path    string
+	handles *disk.Handles
 
 	mu   sync.Mutex
 	open map[string]*record.File
@@ -31,18 +35,24 @@ type extent struct {
 }
 
 func newDirectory(fs vfs.FS, path string) *directory {
-	return &directory{fs: fs, path: path, open: map[string]*record.File{}}
+	return &directory{fs: fs, path: path, handles: &disk.Handles{FS: fs, Most: mostOpen}, open: map[string]*record.File{}}
 }
 
 // create makes a file, or gives the one that a failed write left behind.
 func (d *directory) create(name string) (extent, error) {
-	f, err := d.add(name, func() (*record.File, error) { return record.Create(d.fs, d.path, name) })
+	f, err := d.add(name, func() (*record.File, error) { return record.CreateAmong(d.handles, d.path, name) })
 	return extent{f, record.Start}, err
 }
 
 // reopen opens a file that a manifest lists.
 func (d *directory) reopen(name string, size int64) (extent, error) {
-	f, err := d.add(name, func() (*record.File, error) { return record.Open(d.fs, d.path, name, size) })
+	f, err := d.add(name, func() (*record.File, error) { return record.OpenAmong(d.handles, d.path, name, size) })
+	return extent{f, size}, err
+}
+
+// reopenFinished is reopen for a file that will not grow. It reads nothing.
+func (d *directory) reopenFinished(name string, size int64) (extent, error) {
+	f, err := d.add(name, func() (*record.File, error) { return record.OpenResting(d.handles, d.path, name, size) })
 	return extent{f, size}, err
 }
 
@@ -65,6 +75,7 @@ func (d *directory) remove(f *record.File) error {
 	d.mu.Lock()
 	delete(d.open, f.Name())
 	d.mu.Unlock()
+	_ = f.Keep() // if it can't be opened now, the reader that needs it will say so
 	return d.fs.Remove(d.fs.PathJoin(d.path, f.Name()))
 }
 

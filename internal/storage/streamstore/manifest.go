@@ -19,6 +19,7 @@ const (
 	rewoundVersion  = 2 // a stream has been rewound
 	formatsVersion  = 3 // a stream has blocks of version 2
 	payeesVersion   = 4 // an early piece has its payees on disk
+	volumesVersion  = 5 // a stream has a volume
 )
 
 func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
@@ -31,6 +32,9 @@ func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 	}
 	if slices.ContainsFunc(v.streams, (*state).hasPayeesOnDisk) {
 		out[0] = payeesVersion
+	}
+	if slices.ContainsFunc(v.streams, func(st *state) bool { return len(st.sealed.volumes) > 0 }) {
+		out[0] = volumesVersion
 	}
 	places := map[*record.File]int{}
 	for _, pf := range lists {
@@ -47,7 +51,7 @@ func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 		if out[0] >= formatsVersion {
 			out = wire.Uint(out, st.formats.second)
 		}
-		out = st.appendUnsealed(st.sealed.append(out))
+		out = st.appendUnsealed(st.sealed.append(out, out[0], s.layout))
 		for _, list := range st.parked {
 			out = appendParked(out, out[0], list, places)
 		}
@@ -63,7 +67,7 @@ func (s *Store) load(manifest []byte) error {
 	}
 	r := &wire.Reader{Rest: body}
 	version := r.Byte()
-	if err := disk.CheckVersion("the store's manifest", version, payeesVersion); err != nil && (version < manifestVersion || version > payeesVersion) {
+	if err := disk.CheckVersion("the store's manifest", version, volumesVersion); err != nil && (version < manifestVersion || version > volumesVersion) {
 		return err
 	}
 	if streams, home := r.Byte(), r.Byte(); int(streams) != len(s.streams) || entry.Outpost(home) != s.home {
@@ -88,7 +92,7 @@ func (s *Store) load(manifest []byte) error {
 		if version >= formatsVersion {
 			v.formats.second = entry.Number(r.Uint())
 		}
-		if err := v.loadSealed(r, rewinds); err != nil {
+		if err := v.loadSealed(r, version, rewinds); err != nil {
 			return err
 		}
 		for range r.Count() {
@@ -125,16 +129,15 @@ func (pf *parkedFiles) load(r *wire.Reader) error {
 
 // append encodes s. It leaves out the lengths of the lists, which follow from the number of
 // blocks.
-func (s *sealed) append(out []byte) []byte {
+func (s *sealed) append(out []byte, version byte, l layout) []byte {
 	out = append(wire.Int(wire.Uint(out, s.blocks), s.first), s.chain[:]...)
 	for _, seg := range s.segments {
 		out = appendSpan(wire.Uint(out, uint64(seg.size)), seg.table, 0)
 	}
-	var before run
-	for _, r := range s.runs {
-		out = appendSpan(appendSpan(out, r.slots, before.table.End()), r.table, r.slots.End())
-		out, before = wire.Int(out, r.last-before.last), r
+	if version >= volumesVersion {
+		out = s.appendVolumes(out, l)
 	}
+	out = appendRuns(out, s.runs)
 	for _, m := range s.models {
 		out = appendSpan(out, m, 0)
 	}
@@ -159,9 +162,9 @@ func (st *stream) loadRewinds(r *wire.Reader) (bySegment []uint64) {
 	return bySegment
 }
 
-func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
+func (v *state) loadSealed(r *wire.Reader, version byte, rewinds []uint64) (err error) {
 	s, l := v.sealed, v.store.layout
-	s.blocks = r.Below(uint64(len(r.Rest)) * l.runBlocks)
+	s.blocks = r.Below(uint64(len(r.Rest)) * l.segmentBlocks())
 	s.first = entry.Stamp(r.Int())
 	copy(s.chain[:], r.Fixed(len(s.chain)))
 	for k := uint64(0); k < s.blocks; k += l.segmentBlocks() {
@@ -173,17 +176,21 @@ func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 		if n < len(rewinds) {
 			seg.rewinds = rewinds[n]
 		}
-		if seg.extent, err = v.store.files.reopen(segmentName(v.id, n, seg.rewinds), size); err != nil {
+		reopen := v.store.files.reopen
+		if k+l.segmentBlocks() <= s.blocks {
+			reopen = v.store.files.reopenFinished
+		}
+		if seg.extent, err = reopen(segmentName(v.id, n, seg.rewinds), size); err != nil {
 			return err
 		}
 		s.segments = append(s.segments, seg)
 	}
-	var before run
-	for range s.blocks / l.runBlocks {
-		slots := readSpan(r, before.table.End())
-		before = run{slots, readSpan(r, slots.End()), before.last + entry.Stamp(r.Int())}
-		s.runs = append(s.runs, before)
+	if version >= volumesVersion {
+		if err := v.loadVolumes(r); err != nil {
+			return err
+		}
 	}
+	s.runs = readRuns(r, s.blocks/l.runBlocks-s.filed*l.segmentRuns)
 	if s.blocks > 0 {
 		for range block.EpochOf(s.blocks - 1).ID {
 			s.models = append(s.models, readSpan(r, 0))

@@ -46,6 +46,9 @@ func (m *machine) open(t *rapid.T) {
 	if rapid.Bool().Draw(t, "lifted") {
 		m.store.LiftCaps()
 	}
+	if rapid.Bool().Draw(t, "volumes") {
+		m.store.BindVolumes()
+	}
 	m.store.caps.joinAt = 3
 	m.pending, m.oldView = nil, nil
 	for _, call := range m.log {
@@ -245,6 +248,7 @@ func TestSegmentsAreTheSameHoweverEntriesArrive(t *testing.T) {
 	for way, fill := range ways {
 		fs := vfs.NewMem()
 		store := open(t, fs, small, nil)
+		store.BindVolumes()
 		fill(store)
 		settle(t, store)
 		save(t, store)

@@ -38,13 +38,16 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	s.streams[id] = next
-	kept := next.now.Load().sealed.segments
-	for i, seg := range v.sealed.segments {
-		if i >= len(kept) || kept[i].file != seg.file {
-			s.retired = append(s.retired, seg.file)
+	kept := map[*record.File]bool{}
+	for _, e := range next.now.Load().sealed.appendFiles(nil) {
+		kept[e.file] = true
+	}
+	for _, e := range v.sealed.appendFiles(nil) {
+		if !kept[e.file] {
+			s.retired = append(s.retired, e.file)
 		}
 	}
-	return nil
+	return s.binder.abandon(s.files)
 }
 
 // Rewinds is how often streams have been rewound. If two views give the same number, each
@@ -88,8 +91,10 @@ func (v *state) sealedPrefix(blocks, rewinds uint64) (_ *sealed, err error) {
 	s := &sealed{
 		blocks: blocks, first: old.first,
 		segments: slices.Clone(old.segments[:(blocks-1)/l.segmentBlocks()+1]),
-		runs:     slices.Clone(old.runs[:blocks/l.runBlocks]),
 		models:   slices.Clone(old.models[:block.EpochOf(blocks-1).ID]),
+	}
+	if err := s.keepVolumes(v); err != nil {
+		return nil, err
 	}
 	if s.chain, err = v.chainBefore(blocks); err != nil || blocks%l.segmentBlocks() == 0 {
 		return s, err

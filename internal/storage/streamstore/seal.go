@@ -15,7 +15,7 @@ const sealBatch = 16
 // writeAtOnce is how many bytes of blocks share a system call. More would only grow the buffer.
 const writeAtOnce = 256 << 10
 
-// Maintain seals some full blocks, and trains part of a model that will soon be needed. It
+// Maintain seals some full blocks, trains part of a model that will soon be needed, and writes part of a volume. It
 // reports whether to call it again at once.
 func (s *Store) Maintain() (more bool, err error) {
 	s.maintaining.Lock()
@@ -33,6 +33,9 @@ func (s *Store) Maintain() (more bool, err error) {
 	}
 	if more, err = s.trainAhead(); err != nil {
 		return false, err
+	}
+	if binds, err := s.binder.step(s); err != nil || binds {
+		return binds, err
 	}
 	return more || slices.ContainsFunc(s.all(), func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
 }

@@ -17,14 +17,16 @@ type layout struct{ runBlocks, segmentRuns uint64 }
 func (l layout) segmentBlocks() uint64 { return l.runBlocks * l.segmentRuns }
 
 // sealed describes what a stream has in segment files. It never changes once
-// published, and takes some 40 bytes for each run of 262,144 entries.
+// published, and takes some 150 bytes for each segment, with 40 more for each recent run.
 type sealed struct {
 	blocks uint64
 	first  entry.Stamp // of entry 1
 	chain  chain       // after the last block
 
 	segments []segment
-	runs     []run         // complete ones
+	volumes  [][]volume    // by level
+	filed    uint64        // how many segments have their runs only in their volumes
+	runs     []run         // the complete ones after those
 	open     []slot        // the blocks after the last complete run
 	accounts []index.Set   // of each of those blocks
 	models   []record.Span // of epochs 1 and up, each in the segment of its first block
@@ -34,6 +36,9 @@ type segment struct {
 	extent
 	table   record.Span // account -> runs, once the segment is complete
 	rewinds uint64      // of the stream when the file was created
+	// Once it is in a volume, runs locates the list of its runs there, and last is its last stamp.
+	runs record.Span
+	last entry.Stamp
 }
 
 type run struct {
@@ -82,6 +87,45 @@ func readSlots(r *wire.Reader, n uint64) []slot {
 	return slots
 }
 
+func appendRuns(dst []byte, runs []run) []byte {
+	var before run
+	for _, r := range runs {
+		dst = appendSpan(appendSpan(dst, r.slots, before.table.End()), r.table, r.slots.End())
+		dst, before = wire.Int(dst, r.last-before.last), r
+	}
+	return dst
+}
+
+func readRuns(r *wire.Reader, n uint64) []run {
+	runs := make([]run, 0, min(n, uint64(len(r.Rest))))
+	var before run
+	for ; n > 0 && r.Err() == nil; n-- {
+		slots := readSpan(r, before.table.End())
+		before = run{slots, readSpan(r, slots.End()), before.last + entry.Stamp(r.Int())}
+		runs = append(runs, before)
+	}
+	return runs
+}
+
+// runsOf gives the complete runs of segment n.
+func (v *state) runsOf(n uint64, buf *[]byte) ([]run, error) {
+	s, l := v.sealed, v.store.layout
+	if n >= s.filed {
+		runs := s.runs[(n-s.filed)*l.segmentRuns:]
+		return runs[:min(uint64(len(runs)), l.segmentRuns)], nil
+	}
+	data, err := s.volumes[0][n/l.fan()].file.Read(s.segments[n].runs, buf)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.Reader{Rest: data}
+	runs := readRuns(&r, l.segmentRuns)
+	if r.Close() != nil {
+		return nil, disk.Corruptf("segment %d of stream %d has a malformed list of runs", n, v.id)
+	}
+	return runs, nil
+}
+
 // fileOf is the segment file of sealed block k.
 func (v *state) fileOf(k uint64) *record.File {
 	return v.sealed.segments[k/v.store.layout.segmentBlocks()].file
@@ -89,11 +133,15 @@ func (v *state) fileOf(k uint64) *record.File {
 
 // slots gives the slots of run n, which may be the open one.
 func (v *state) slots(n uint64, buf *[]byte) ([]slot, error) {
-	if n == uint64(len(v.sealed.runs)) {
+	size := v.store.layout.runBlocks
+	if n == v.sealed.blocks/size {
 		return v.sealed.open, nil
 	}
-	size := v.store.layout.runBlocks
-	data, err := v.fileOf(n*size).Read(v.sealed.runs[n].slots, buf)
+	runs, err := v.runsOf(n/v.store.layout.segmentRuns, buf)
+	if err != nil {
+		return nil, err
+	}
+	data, err := v.fileOf(n*size).Read(runs[n%v.store.layout.segmentRuns].slots, buf)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,10 @@ func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 	}
 	space := getScratch()
 	defer space.release()
-	runs := st.sealed.runs
-	n := uint64(sort.Search(len(runs), func(i int) bool { return runs[i].last > stamp }))
+	n, err := st.runAfter(stamp, &space.bytes)
+	if err != nil {
+		return 0, err
+	}
 	slots, err := st.slots(n, &space.bytes)
 	if err != nil {
 		return 0, err
@@ -29,6 +31,16 @@ func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 	entries, err := st.entries(k)
 	within := sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp })
 	return firstOf(k) - 1 + entry.Number(within), err
+}
+
+// runAfter is the first run that ends after a stamp, or the open one.
+func (v *state) runAfter(stamp entry.Stamp, buf *[]byte) (_ uint64, err error) {
+	s, runs := v.sealed, v.sealed.runs
+	segment := uint64(sort.Search(int(s.filed), func(i int) bool { return s.segments[i].last > stamp }))
+	if segment < s.filed {
+		runs, err = v.runsOf(segment, buf)
+	}
+	return segment*v.store.layout.segmentRuns + uint64(sort.Search(len(runs), func(i int) bool { return runs[i].last > stamp })), err
 }
 
 // SkipTo gives a number up to which every held or early entry of a stream is stamped at or below stamp.
@@ -66,7 +78,10 @@ func (v *View) StampNear(s entry.Outpost, n entry.Number) entry.Stamp {
 		return b.entries[(n-1)%block.Size].Stamp
 	}
 	end := k + 1
-	if k/size < uint64(len(st.sealed.runs)) {
+	if whole := st.store.layout.segmentBlocks(); k/whole < st.sealed.filed {
+		size = whole
+	}
+	if k/size < st.sealed.blocks/size {
 		k -= k % size
 		end = k + size
 	}
@@ -75,16 +90,18 @@ func (v *View) StampNear(s entry.Outpost, n entry.Number) entry.Stamp {
 	return min(from+entry.Stamp(along*float64(to-from)), to)
 }
 
-// stampBefore is the last stamp before block k, which starts a run or lies
-// after the complete runs.
+// stampBefore is the last stamp before block k, which starts a segment or a run that is
+// in memory, or lies after the complete runs.
 func (v *state) stampBefore(k uint64) entry.Stamp {
 	size := v.store.layout.runBlocks
-	inRuns := uint64(len(v.sealed.runs)) * size
+	inRuns, filed := v.sealed.blocks/size*size, v.sealed.filed*v.store.layout.segmentBlocks()
 	switch {
 	case k == 0:
 		return v.sealed.first
+	case k <= filed:
+		return v.sealed.segments[k/v.store.layout.segmentBlocks()-1].last
 	case k <= inRuns:
-		return v.sealed.runs[k/size-1].last
+		return v.sealed.runs[(k-filed)/size-1].last
 	case k <= v.sealed.blocks:
 		return v.sealed.open[k-1-inRuns].last
 	default:

@@ -89,6 +89,7 @@ type Store struct {
 	decoded      *cache[decoded]
 	storedModels *cache[*model]
 	training     training
+	binder       binder
 }
 
 // stream is the mutable part of one stream. Rewind replaces it with a new one.

@@ -37,13 +37,30 @@ var masksOfWindow = sync.Pool{New: func() any { return new([window]uint64) }}
 // Write adds the table of the sources to a batch, and gives the span that
 // Table needs.
 func Write(b *record.Batch, sources []Source) (record.Span, error) {
-	w := tableWriter{batch: b, start: b.End()}
-	parts := make([]Set, len(sources))
+	table, _, err := NewMerger(b, sources).Merge(math.MaxInt)
+	return table, err
+}
+
+// Merger is Write in parts, for a table that is too large to wait for.
+type Merger struct {
+	w       tableWriter
+	sources []Source
+	parts   []Set
+	base    uint64 // the first account of the next window
+}
+
+// NewMerger begins a table at the batch's end. Nothing else may be added to the batch until the table is done.
+func NewMerger(b *record.Batch, sources []Source) *Merger {
+	return &Merger{w: tableWriter{batch: b, start: b.End()}, sources: sources, parts: make([]Set, len(sources))}
+}
+
+// Merge adds about so many more accounts. After an error the table can't be finished.
+func (m *Merger) Merge(accounts int) (table record.Span, done bool, _ error) {
 	masks := masksOfWindow.Get().(*[window]uint64)
 	var used [window / 64]uint64
-	for base := uint64(0); base != math.MaxUint64; {
-		next := uint64(math.MaxUint64)
-		for i, part := range parts {
+	for m.base != math.MaxUint64 && accounts > 0 {
+		base, next := m.base, uint64(math.MaxUint64)
+		for i, part := range m.parts {
 			for {
 				n := 0
 				for ; n < len(part) && uint64(part[n]) < base+window; n++ {
@@ -56,26 +73,28 @@ func Write(b *record.Batch, sources []Source) (record.Span, error) {
 					break
 				}
 				var err error
-				if part, err = sources[i](); err != nil {
-					return record.Span{}, err
+				if part, err = m.sources[i](); err != nil {
+					return table, false, err
 				} else if len(part) == 0 {
 					break
 				}
 			}
-			parts[i] = part
+			m.parts[i] = part
 		}
 		for i := range used {
-			for ; used[i] != 0; used[i] &= used[i] - 1 {
+			for accounts -= bits.OnesCount64(used[i]); used[i] != 0; used[i] &= used[i] - 1 {
 				slot := i*64 + bits.TrailingZeros64(used[i])
-				w.add(entry.Account(base)+entry.Account(slot), masks[slot])
+				m.w.add(entry.Account(base)+entry.Account(slot), masks[slot])
 				masks[slot] = 0
 			}
 		}
-		base = next
+		m.base = next
 	}
-	masksOfWindow.Put(masks)
-	w.endPage()
-	return b.Add(w.fences), nil
+	if masksOfWindow.Put(masks); m.base != math.MaxUint64 {
+		return table, false, nil
+	}
+	m.w.endPage()
+	return m.w.batch.Add(m.w.fences), true, nil
 }
 
 // A fence is a page's first account, and the page's end from the table's start.

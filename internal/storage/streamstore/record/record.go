@@ -44,7 +44,7 @@ type File struct {
 	name    string
 	path    string
 	salt    uint32
-	file    vfs.File
+	file    *disk.Handle
 	flushed int64 // write-back has been started up to here
 	synced  atomic.Int64
 
@@ -54,12 +54,17 @@ type File struct {
 
 // Create makes a file of size Start, replacing any of that name.
 func Create(fs vfs.FS, dir, name string) (*File, error) {
-	path := fs.PathJoin(dir, name)
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	return CreateAmong(&disk.Handles{FS: fs}, dir, name)
+}
+
+// CreateAmong is Create for a file that will Rest.
+func CreateAmong(all *disk.Handles, dir, name string) (*File, error) {
+	path := all.FS.PathJoin(dir, name)
+	file, err := all.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: file}
+	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: all.Kept(path, file)}
 	b := f.Batch(0, nil)
 	b.Add([]byte{version})
 	if err := b.Write(); err != nil {
@@ -70,6 +75,20 @@ func Create(fs vfs.FS, dir, name string) (*File, error) {
 
 // Open opens a file whose first size bytes are known to have been synced.
 func Open(fs vfs.FS, dir, name string, size int64) (*File, error) {
+	return OpenAmong(&disk.Handles{FS: fs}, dir, name, size)
+}
+
+// OpenResting is Open for a file that will not be written again. It reads nothing, so the caller must know its version.
+func OpenResting(all *disk.Handles, dir, name string, size int64) (_ *File, err error) {
+	f := &File{name: name, path: all.FS.PathJoin(dir, name), salt: disk.Sum([]byte(name))}
+	f.synced.Store(size)
+	f.file, err = all.Resting(f.path, size)
+	return f, err
+}
+
+// OpenAmong is Open for a file that will Rest.
+func OpenAmong(all *disk.Handles, dir, name string, size int64) (*File, error) {
+	fs := all.FS
 	path := fs.PathJoin(dir, name)
 	info, err := fs.Stat(path)
 	switch {
@@ -84,7 +103,7 @@ func Open(fs vfs.FS, dir, name string, size int64) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: file, flushed: size}
+	f := &File{name: name, path: path, salt: disk.Sum([]byte(name)), file: all.Kept(path, file), flushed: size}
 	f.synced.Store(size)
 	if disk.Lacks(fs, path) { // the snapshot that lists it would be of a later version too
 		return f, nil
@@ -101,6 +120,12 @@ func Open(fs vfs.FS, dir, name string, size int64) (*File, error) {
 
 // Name is the file's name within its directory.
 func (f *File) Name() string { return f.name }
+
+// Rest gives up the file's descriptor while it is not read. It must be synced, and never be written again.
+func (f *File) Rest() { f.file.Rest() }
+
+// Keep undoes Rest, so that the file can be read after it has been deleted.
+func (f *File) Keep() error { return f.file.Keep() }
 
 // Close closes the file without syncing it.
 func (f *File) Close() error { return f.file.Close() }
@@ -178,7 +203,7 @@ func (f *File) Sync(size int64) error {
 	if err := f.fail(nil); err != nil || size <= f.Synced() {
 		return err
 	}
-	if err := f.fail(f.file.SyncData()); err != nil {
+	if err := f.fail(f.file.File().SyncData()); err != nil {
 		return err
 	}
 	f.synced.Store(size)
@@ -231,7 +256,7 @@ func (b *Batch) Scratch() []byte { return b.buf }
 // Write makes the records so far readable. More may be added afterwards.
 func (b *Batch) Write() error {
 	f, end := b.file, b.End()
-	if _, err := f.file.WriteAt(b.buf, b.offset); err != nil {
+	if _, err := f.file.File().WriteAt(b.buf, b.offset); err != nil {
 		return fmt.Errorf("write %s: %w", f.name, err)
 	}
 	b.offset, b.buf = end, b.buf[:0]
@@ -240,6 +265,6 @@ func (b *Batch) Write() error {
 	}
 	// Only whole pages, since the next write would wait for a page in flight.
 	f.flushed = end &^ (4096 - 1)
-	_, err := f.file.SyncTo(f.flushed)
+	_, err := f.file.File().SyncTo(f.flushed)
 	return f.fail(err)
 }

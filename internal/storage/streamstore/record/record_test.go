@@ -31,7 +31,7 @@ func TestAnIntactRecordInTheWrongPlaceIsDamage(t *testing.T) {
 	frame := make([]byte, span.Size)
 	must(f.file.ReadAt(frame, span.Offset))
 	for to, at := range map[*File]Span{f: {span.End(), span.Size}, other: span} {
-		must(to.file.WriteAt(frame, at.Offset))
+		must(to.file.File().WriteAt(frame, at.Offset))
 		if _, err := to.Read(at, new([]byte)); !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("a copy at %v of %s gives %v", at, to.Name(), err)
 		}
@@ -50,7 +50,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add([]byte("\x0d\x00\x00\x00 and so on"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		file := must(Create(vfs.NewMem(), "", "a"))
-		must(file.file.WriteAt(data, Start))
+		must(file.file.File().WriteAt(data, Start))
 		var buf []byte
 		limit := Start + int64(len(data))
 		next, err := file.Check(Start, limit, &buf)
