@@ -45,8 +45,11 @@ func (hs *Handles) Resting(path string, size int64) (*Handle, error) {
 	case info.Size() < size:
 		return nil, CorruptFile(path, "is cut short: it has %d of its %d bytes", info.Size(), size)
 	}
-	return &Handle{all: hs, path: path}, nil
+	return hs.Unopened(path), nil
 }
+
+// Unopened is Resting without the look at the file.
+func (hs *Handles) Unopened(path string) *Handle { return &Handle{all: hs, path: path} }
 
 // ReadAt opens the file if need be.
 func (h *Handle) ReadAt(p []byte, offset int64) (int, error) {

@@ -39,6 +39,7 @@ func ReadPart(fs vfs.FS, dir string, p transfer.Part) []byte {
 }
 
 // HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.
+// Cold files are the exception: they are many, seldom read and hardly ever deleted, so each is opened only when it is read.
 type HeldSnapshot struct {
 	Point raftlog.Point
 	// Description has all of the snapshot but its Files. It has no name.
@@ -52,7 +53,10 @@ type HeldSnapshot struct {
 // HeldFile is an open file of a snapshot. The reader must compare it with its checksum.
 type HeldFile struct {
 	transfer.File
-	Content vfs.File
+	Content interface {
+		io.ReaderAt
+		io.Closer
+	}
 }
 
 // HoldSnapshot opens the newest snapshot in dir. If a running replica replaces it meanwhile, the
@@ -65,17 +69,23 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 		}
 	}()
 	before, _ := f.read(f.path(identityName))
-	if h.Description.Content, err = fs.Open(f.path(snapshotName)); err != nil {
+	description, err := fs.Open(f.path(snapshotName))
+	if err != nil {
 		return nil, err
 	}
-	s, err := h.describe()
+	s, err := h.describe(description)
 	if err != nil {
 		return nil, err
 	}
 	if lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files); len(lacked) > 0 {
 		return nil, fmt.Errorf("%w: this replica is still fetching the history; use another, or wait until `meridian status` no longer says so", disk.ErrCold)
 	}
+	rested := &disk.Handles{FS: fs, Most: 1}
 	for _, file := range s.files {
+		if file.Cold {
+			h.Files = append(h.Files, HeldFile{file, rested.Unopened(fs.PathJoin(f.state(s.generation), file.Name))})
+			continue
+		}
 		content, err := fs.Open(fs.PathJoin(f.state(s.generation), file.Name))
 		if errors.Is(err, os.ErrNotExist) {
 			err = disk.Corruptf("%s of the snapshot in %s is missing", file.Name, dir)
@@ -92,9 +102,10 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 }
 
 // describe reads only the start of the description, since the machine's state can be large.
-func (h *HeldSnapshot) describe() (*stored, error) {
+func (h *HeldSnapshot) describe(content vfs.File) (*stored, error) {
 	d := &h.Description
-	info, err := d.Content.Stat()
+	d.Content = content
+	info, err := content.Stat()
 	if err != nil {
 		return nil, err
 	}

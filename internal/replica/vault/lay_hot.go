@@ -39,18 +39,31 @@ func (r *reading) wanted(m *manifest, description []byte) (*manifest, error) {
 	}
 	var unread error
 	var leftIn [shards]int
+	sizes, read := map[string]int64{}, map[*settled]bool{}
+	note := func(files []file) {
+		for _, f := range files {
+			sizes[f.Name] = f.size()
+		}
+	}
+	if before != nil {
+		note(before.Files)
+	}
 	r.left, err = to.Defer(description, func(f disk.File) bool {
 		if before == nil {
 			return true
 		}
-		if now, then := m.settledIn(shardOf(f.Name)), before.manifest.settledIn(shardOf(f.Name)); !recent[f.Name] && now != nil && then != nil && *now == *then {
+		now, then := m.settledIn(shardOf(f.Name)), before.settledIn(shardOf(f.Name))
+		if !recent[f.Name] && now != nil && then != nil && *now == *then {
 			return true
 		}
-		earlier, err := before.find(f.Name)
-		if !damaged(err) {
-			unread = cmp.Or(unread, err)
+		if _, known := sizes[f.Name]; !known && !read[then] {
+			files, err := r.vault.getSettled(then)
+			if read[then] = true; !damaged(err) {
+				unread = cmp.Or(unread, err)
+			}
+			note(files)
 		}
-		return earlier.size() == f.Size
+		return sizes[f.Name] == f.Size
 	})
 	for name := range r.left {
 		if !recent[name] {
@@ -63,12 +76,12 @@ func (r *reading) wanted(m *manifest, description []byte) (*manifest, error) {
 }
 
 // snapshotBefore gives the last snapshot before this one that can be read, or nil if there is none.
-func (r *reading) snapshotBefore() (*finder, error) {
+func (r *reading) snapshotBefore() (*manifest, error) {
 	names, err := r.vault.listSnapshots(r.name.Lineage)
 	for _, name := range names[slices.Index(names, r.name)+1:] {
 		m, err := r.vault.getManifest(name)
 		if !damaged(err) {
-			return &finder{vault: r.vault, manifest: m}, err
+			return m, err
 		}
 	}
 	return nil, err

@@ -9,13 +9,19 @@ import (
 // lookBack is how many blocks before an entry its atomic batch can begin, and one more.
 const lookBack = 4
 
-// Settle has Save mark as cold the segments that nothing reads which keeps to the entries from some counts on (R28).
+// Settle has Save mark as cold the segments and volumes that nothing reads which keeps to the entries from some counts on (R28).
 // Those must be the entries that are final, or fewer.
 func (c *Checkpoint) Settle(counts []entry.Number) {
 	c.cold = map[*record.File]bool{}
 	for i, v := range c.view.streams[:min(len(counts), len(c.view.streams))] {
-		for _, seg := range v.sealed.segments[:v.firstNeeded(counts[i])/c.store.layout.segmentBlocks()] {
+		settled := v.firstNeeded(counts[i]) / c.store.layout.segmentBlocks()
+		for _, seg := range v.sealed.segments[:settled] {
 			c.cold[seg.file] = true
+		}
+		for level, volumes := range v.sealed.volumes {
+			for _, vol := range volumes[:min(uint64(len(volumes)), settled/c.store.layout.volumeSegments(level))] {
+				c.cold[vol.file] = true
+			}
 		}
 	}
 }
