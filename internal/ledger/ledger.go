@@ -237,6 +237,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	l.Tallies.Share = c.Options.Memory.Share(memory.Tallies)
 	l.batches.Find = l.findNamed
+	l.References = newReferenceIndex(&c)
 	return l
 }
 
@@ -336,7 +337,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
-	err = errors.Join(err, l.tokens.Close(), l.batches.KeyLog.Close(), l.details.Log.Close())
+	err = errors.Join(err, l.References.Close(), l.tokens.Close(), l.batches.KeyLog.Close(), l.details.Log.Close())
 	return errors.Join(err, l.releaser.Close())
 }
 

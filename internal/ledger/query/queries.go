@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/detailing"
+	"meridian.example/meridian/internal/ledger/finding"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/holding"
@@ -31,10 +32,12 @@ import (
 type Queries struct {
 	origin
 	Tallies *Tallies
-	mu      *sync.RWMutex
-	format  *formats.Current
-	summary *atomic.Pointer[Summary]
-	closed  *atomic.Bool
+	// References is the index of the log of details.
+	References *finding.Index
+	mu         *sync.RWMutex
+	format     *formats.Current
+	summary    *atomic.Pointer[Summary]
+	closed     *atomic.Bool
 
 	order    *order.State
 	accounts *money.Accounts

@@ -105,6 +105,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(re
 		n.host.scrubFolder(log)
 		n.dialMembers()
 	})
+	n.indexReferences(log)
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
