@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\x8b!\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xe2!\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -34,7 +34,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
 	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x02\x12Q\n" +
-	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12?\n" +
+	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x02\x12U\n" +
+	"\rFindReference\x12!.meridian.v1.FindReferenceRequest\x1a\x1c.meridian.v1.FoundReferences\"\x03\x90\x02\x02\x12?\n" +
 	"\tPlaceHold\x12\x1d.meridian.v1.PlaceHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
 	"\vCaptureHold\x12\x1f.meridian.v1.CaptureHoldRequest\x1a\x13.meridian.v1.Answer\x12C\n" +
 	"\vReleaseHold\x12\x1f.meridian.v1.ReleaseHoldRequest\x1a\x13.meridian.v1.Answer\x12F\n" +
@@ -101,83 +102,85 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*GetPaymentRequest)(nil),        // 4: meridian.v1.GetPaymentRequest
 	(*LookUpKeysRequest)(nil),        // 5: meridian.v1.LookUpKeysRequest
 	(*FindPaymentsRequest)(nil),      // 6: meridian.v1.FindPaymentsRequest
-	(*PlaceHoldRequest)(nil),         // 7: meridian.v1.PlaceHoldRequest
-	(*CaptureHoldRequest)(nil),       // 8: meridian.v1.CaptureHoldRequest
-	(*ReleaseHoldRequest)(nil),       // 9: meridian.v1.ReleaseHoldRequest
-	(*ListHoldsRequest)(nil),         // 10: meridian.v1.ListHoldsRequest
-	(*RefundRequest)(nil),            // 11: meridian.v1.RefundRequest
-	(*CancelPaymentRequest)(nil),     // 12: meridian.v1.CancelPaymentRequest
-	(*GetBalanceRequest)(nil),        // 13: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 14: meridian.v1.GetStatementRequest
-	(*ListAccountsRequest)(nil),      // 15: meridian.v1.ListAccountsRequest
-	(*GetBooksRequest)(nil),          // 16: meridian.v1.GetBooksRequest
-	(*AccountFeedRequest)(nil),       // 17: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 18: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 19: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 20: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 21: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 22: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 23: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 24: meridian.v1.FreezeRequest
-	(*CloseAccountRequest)(nil),      // 25: meridian.v1.CloseAccountRequest
-	(*RenameAccountRequest)(nil),     // 26: meridian.v1.RenameAccountRequest
-	(*LimitAccountRequest)(nil),      // 27: meridian.v1.LimitAccountRequest
-	(*IssueTokenRequest)(nil),        // 28: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 29: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 30: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 31: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 32: meridian.v1.SignInRequest
-	(*PlanConjunctionRequest)(nil),   // 33: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 34: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 35: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 36: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 37: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 38: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 39: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 40: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 41: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 42: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 43: meridian.v1.VouchRequest
-	(*GetRosterRequest)(nil),         // 44: meridian.v1.GetRosterRequest
-	(*AddOutpostRequest)(nil),        // 45: meridian.v1.AddOutpostRequest
-	(*MoveOutpostRequest)(nil),       // 46: meridian.v1.MoveOutpostRequest
-	(*RetireOutpostRequest)(nil),     // 47: meridian.v1.RetireOutpostRequest
-	(*ExcuseOutpostRequest)(nil),     // 48: meridian.v1.ExcuseOutpostRequest
-	(*RotateKeysRequest)(nil),        // 49: meridian.v1.RotateKeysRequest
-	(*SetReplicasRequest)(nil),       // 50: meridian.v1.SetReplicasRequest
-	(*GetStatusRequest)(nil),         // 51: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 52: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 53: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 54: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 55: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 56: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 57: meridian.v1.FoundPayments
-	(*HoldList)(nil),                 // 58: meridian.v1.HoldList
-	(*CancelPaymentResponse)(nil),    // 59: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 60: meridian.v1.Balance
-	(*Statement)(nil),                // 61: meridian.v1.Statement
-	(*AccountList)(nil),              // 62: meridian.v1.AccountList
-	(*Books)(nil),                    // 63: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 64: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 65: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 66: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 67: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 68: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 69: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 70: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 71: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 72: meridian.v1.Done
-	(*SignInResponse)(nil),           // 73: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 74: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 75: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 76: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 77: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 78: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 79: meridian.v1.AcceptClockResponse
-	(*Roster)(nil),                   // 80: meridian.v1.Roster
-	(*Keys)(nil),                     // 81: meridian.v1.Keys
-	(*Status)(nil),                   // 82: meridian.v1.Status
-	(*Location)(nil),                 // 83: meridian.v1.Location
+	(*FindReferenceRequest)(nil),     // 7: meridian.v1.FindReferenceRequest
+	(*PlaceHoldRequest)(nil),         // 8: meridian.v1.PlaceHoldRequest
+	(*CaptureHoldRequest)(nil),       // 9: meridian.v1.CaptureHoldRequest
+	(*ReleaseHoldRequest)(nil),       // 10: meridian.v1.ReleaseHoldRequest
+	(*ListHoldsRequest)(nil),         // 11: meridian.v1.ListHoldsRequest
+	(*RefundRequest)(nil),            // 12: meridian.v1.RefundRequest
+	(*CancelPaymentRequest)(nil),     // 13: meridian.v1.CancelPaymentRequest
+	(*GetBalanceRequest)(nil),        // 14: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 15: meridian.v1.GetStatementRequest
+	(*ListAccountsRequest)(nil),      // 16: meridian.v1.ListAccountsRequest
+	(*GetBooksRequest)(nil),          // 17: meridian.v1.GetBooksRequest
+	(*AccountFeedRequest)(nil),       // 18: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 19: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 20: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 21: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 22: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 23: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 24: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 25: meridian.v1.FreezeRequest
+	(*CloseAccountRequest)(nil),      // 26: meridian.v1.CloseAccountRequest
+	(*RenameAccountRequest)(nil),     // 27: meridian.v1.RenameAccountRequest
+	(*LimitAccountRequest)(nil),      // 28: meridian.v1.LimitAccountRequest
+	(*IssueTokenRequest)(nil),        // 29: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 30: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 31: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 32: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 33: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 34: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 35: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 36: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 37: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 38: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 39: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 40: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 41: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 42: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 43: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 44: meridian.v1.VouchRequest
+	(*GetRosterRequest)(nil),         // 45: meridian.v1.GetRosterRequest
+	(*AddOutpostRequest)(nil),        // 46: meridian.v1.AddOutpostRequest
+	(*MoveOutpostRequest)(nil),       // 47: meridian.v1.MoveOutpostRequest
+	(*RetireOutpostRequest)(nil),     // 48: meridian.v1.RetireOutpostRequest
+	(*ExcuseOutpostRequest)(nil),     // 49: meridian.v1.ExcuseOutpostRequest
+	(*RotateKeysRequest)(nil),        // 50: meridian.v1.RotateKeysRequest
+	(*SetReplicasRequest)(nil),       // 51: meridian.v1.SetReplicasRequest
+	(*GetStatusRequest)(nil),         // 52: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 53: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 54: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 55: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 56: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 57: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 58: meridian.v1.FoundPayments
+	(*FoundReferences)(nil),          // 59: meridian.v1.FoundReferences
+	(*HoldList)(nil),                 // 60: meridian.v1.HoldList
+	(*CancelPaymentResponse)(nil),    // 61: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 62: meridian.v1.Balance
+	(*Statement)(nil),                // 63: meridian.v1.Statement
+	(*AccountList)(nil),              // 64: meridian.v1.AccountList
+	(*Books)(nil),                    // 65: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 66: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 67: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 68: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 69: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 70: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 71: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 72: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 73: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 74: meridian.v1.Done
+	(*SignInResponse)(nil),           // 75: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 76: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 77: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 78: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 79: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 80: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 81: meridian.v1.AcceptClockResponse
+	(*Roster)(nil),                   // 82: meridian.v1.Roster
+	(*Keys)(nil),                     // 83: meridian.v1.Keys
+	(*Status)(nil),                   // 84: meridian.v1.Status
+	(*Location)(nil),                 // 85: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -187,117 +190,119 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: meridian.v1.Ledger.GetPayment:input_type -> meridian.v1.GetPaymentRequest
 	5,  // 5: meridian.v1.Ledger.LookUpKeys:input_type -> meridian.v1.LookUpKeysRequest
 	6,  // 6: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
-	7,  // 7: meridian.v1.Ledger.PlaceHold:input_type -> meridian.v1.PlaceHoldRequest
-	8,  // 8: meridian.v1.Ledger.CaptureHold:input_type -> meridian.v1.CaptureHoldRequest
-	9,  // 9: meridian.v1.Ledger.ReleaseHold:input_type -> meridian.v1.ReleaseHoldRequest
-	10, // 10: meridian.v1.Ledger.ListHolds:input_type -> meridian.v1.ListHoldsRequest
-	11, // 11: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
-	12, // 12: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
-	13, // 13: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	14, // 14: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	15, // 15: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
-	16, // 16: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
-	17, // 17: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	17, // 18: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	18, // 19: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	18, // 20: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	19, // 21: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	20, // 22: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	21, // 23: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	22, // 24: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	23, // 25: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	23, // 26: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	24, // 27: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	24, // 28: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	25, // 29: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
-	26, // 30: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
-	27, // 31: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
-	28, // 32: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	29, // 33: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	30, // 34: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	31, // 35: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	32, // 36: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	33, // 37: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	34, // 38: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	35, // 39: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	36, // 40: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	36, // 41: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	37, // 42: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	38, // 43: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	39, // 44: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	40, // 45: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	41, // 46: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	42, // 47: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	43, // 48: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	44, // 49: meridian.v1.Ledger.GetRoster:input_type -> meridian.v1.GetRosterRequest
-	45, // 50: meridian.v1.Ledger.AddOutpost:input_type -> meridian.v1.AddOutpostRequest
-	46, // 51: meridian.v1.Ledger.MoveOutpost:input_type -> meridian.v1.MoveOutpostRequest
-	47, // 52: meridian.v1.Ledger.RetireOutpost:input_type -> meridian.v1.RetireOutpostRequest
-	48, // 53: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
-	49, // 54: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
-	50, // 55: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
-	51, // 56: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	52, // 57: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	53, // 58: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	54, // 59: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	53, // 60: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	54, // 61: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	55, // 62: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	56, // 63: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	57, // 64: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	53, // 65: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	53, // 66: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	53, // 67: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	58, // 68: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
-	53, // 69: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	59, // 70: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	60, // 71: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	61, // 72: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	62, // 73: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	63, // 74: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	64, // 75: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	64, // 76: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	65, // 77: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	65, // 78: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	66, // 79: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	67, // 80: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	53, // 81: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	68, // 82: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	53, // 83: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	53, // 84: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	53, // 85: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	53, // 86: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	53, // 87: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	53, // 88: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	53, // 89: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	69, // 90: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	70, // 91: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	71, // 92: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	72, // 93: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	73, // 94: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	74, // 95: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	75, // 96: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	72, // 97: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	76, // 98: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	76, // 99: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	72, // 100: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	77, // 101: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	72, // 102: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	78, // 103: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	78, // 104: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	79, // 105: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	72, // 106: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	80, // 107: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
-	80, // 108: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
-	80, // 109: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
-	80, // 110: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
-	80, // 111: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
-	81, // 112: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	72, // 113: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
-	82, // 114: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	83, // 115: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	58, // [58:116] is the sub-list for method output_type
-	0,  // [0:58] is the sub-list for method input_type
+	7,  // 7: meridian.v1.Ledger.FindReference:input_type -> meridian.v1.FindReferenceRequest
+	8,  // 8: meridian.v1.Ledger.PlaceHold:input_type -> meridian.v1.PlaceHoldRequest
+	9,  // 9: meridian.v1.Ledger.CaptureHold:input_type -> meridian.v1.CaptureHoldRequest
+	10, // 10: meridian.v1.Ledger.ReleaseHold:input_type -> meridian.v1.ReleaseHoldRequest
+	11, // 11: meridian.v1.Ledger.ListHolds:input_type -> meridian.v1.ListHoldsRequest
+	12, // 12: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
+	13, // 13: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
+	14, // 14: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	15, // 15: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	16, // 16: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
+	17, // 17: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
+	18, // 18: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	18, // 19: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	19, // 20: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	19, // 21: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	20, // 22: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	21, // 23: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	22, // 24: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	23, // 25: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	24, // 26: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	24, // 27: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	25, // 28: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	25, // 29: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	26, // 30: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
+	27, // 31: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
+	28, // 32: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
+	29, // 33: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	30, // 34: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	31, // 35: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	32, // 36: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	33, // 37: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	34, // 38: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	35, // 39: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	36, // 40: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	37, // 41: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	37, // 42: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	38, // 43: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	39, // 44: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	40, // 45: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	41, // 46: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	42, // 47: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	43, // 48: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	44, // 49: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	45, // 50: meridian.v1.Ledger.GetRoster:input_type -> meridian.v1.GetRosterRequest
+	46, // 51: meridian.v1.Ledger.AddOutpost:input_type -> meridian.v1.AddOutpostRequest
+	47, // 52: meridian.v1.Ledger.MoveOutpost:input_type -> meridian.v1.MoveOutpostRequest
+	48, // 53: meridian.v1.Ledger.RetireOutpost:input_type -> meridian.v1.RetireOutpostRequest
+	49, // 54: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
+	50, // 55: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
+	51, // 56: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
+	52, // 57: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	53, // 58: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	54, // 59: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	55, // 60: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	54, // 61: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	55, // 62: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	56, // 63: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	57, // 64: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	58, // 65: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	59, // 66: meridian.v1.Ledger.FindReference:output_type -> meridian.v1.FoundReferences
+	54, // 67: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	54, // 68: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	54, // 69: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	60, // 70: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
+	54, // 71: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	61, // 72: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	62, // 73: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	63, // 74: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	64, // 75: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	65, // 76: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	66, // 77: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	66, // 78: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	67, // 79: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	67, // 80: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	68, // 81: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	69, // 82: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	54, // 83: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	70, // 84: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	54, // 85: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	54, // 86: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	54, // 87: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	54, // 88: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	54, // 89: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	54, // 90: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	54, // 91: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	71, // 92: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	72, // 93: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	73, // 94: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	74, // 95: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	75, // 96: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	76, // 97: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	77, // 98: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	74, // 99: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	78, // 100: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	78, // 101: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	74, // 102: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	79, // 103: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	74, // 104: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	80, // 105: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	80, // 106: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	81, // 107: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	74, // 108: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	82, // 109: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
+	82, // 110: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
+	82, // 111: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
+	82, // 112: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
+	82, // 113: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
+	83, // 114: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	74, // 115: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	84, // 116: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	85, // 117: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	59, // [59:118] is the sub-list for method output_type
+	0,  // [0:59] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -40,7 +40,7 @@ type Payment struct {
 	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
 	// The last three fields are the payment's details. Unlike the memo, they go only to the payee's home, and only
 	// tokens that may read the payer's or the payee's account see them.
-	// The UETR is a UUID in the form 8-4-4-4-12. It is shown in lower case.
+	// The UETR is a UUID of version 4, with its hyphens. It is shown in lower case.
 	Uetr string `protobuf:"bytes,8,opt,name=uetr,proto3" json:"uetr,omitempty"`
 	// The payer's reference, such as an invoice number: up to 35 characters.
 	EndToEndId string `protobuf:"bytes,9,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
@@ -151,7 +151,6 @@ func (x *Payment) GetRemittance() string {
 }
 
 // DatedPayment debits the payer now, and lets the payee spend the money from a time up to five years ahead.
-// The time is no field of Payment, because a replica of the previous release would ignore it there and pay at once.
 type DatedPayment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`

@@ -76,9 +76,8 @@ type Entry struct {
 	// The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
 	// an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key.
 	Key string `protobuf:"bytes,31,opt,name=key,proto3" json:"key,omitempty"`
-	// Empty unless the entry has details, this is its payer's or its payee's home, and the token may read one of the two accounts.
-	// It is then "present", "pending" while they are on their way to the payee's home, or "lost" if they will never come.
-	// The history never has details.
+	// Empty unless the entry has details, and the token may read its payer's or its payee's account. It is then "present", "pending" while they are
+	// on their way to the payee's home, "lost" if they will never come, or "elsewhere" at an outpost that is neither home. The history never has details.
 	Details string `protobuf:"bytes,50,opt,name=details,proto3" json:"details,omitempty"`
 	// As in the Payment, if the details are present.
 	Uetr          string `protobuf:"bytes,51,opt,name=uetr,proto3" json:"uetr,omitempty"`

@@ -168,6 +168,176 @@ func (x *FoundPayments) GetFinalPosition() uint64 {
 	return 0
 }
 
+// FindReferenceRequest looks for the entries, pending or final, that have a UETR or an end-to-end id.
+type FindReferenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of this outpost's accounts, as payer or payee.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// In place of `account`: every account of this outpost that the token may read.
+	AllAccounts bool `protobuf:"varint,2,opt,name=all_accounts,json=allAccounts,proto3" json:"all_accounts,omitempty"`
+	// A whole UETR or end-to-end id. The case of the letters A to Z, and spaces at its ends, don't count.
+	Text string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	// Only times can bound a search.
+	Since *Bound `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	Until *Bound `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	// The last page's next_page. It is refused if the rest of the request differs.
+	Page string `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	// As in a GetStatementRequest. With all_accounts, dated payments are always listed.
+	Unreleased    bool `protobuf:"varint,7,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferenceRequest) Reset() {
+	*x = FindReferenceRequest{}
+	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferenceRequest) ProtoMessage() {}
+
+func (x *FindReferenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferenceRequest.ProtoReflect.Descriptor instead.
+func (*FindReferenceRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_search_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindReferenceRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *FindReferenceRequest) GetAllAccounts() bool {
+	if x != nil {
+		return x.AllAccounts
+	}
+	return false
+}
+
+func (x *FindReferenceRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *FindReferenceRequest) GetSince() *Bound {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *FindReferenceRequest) GetUntil() *Bound {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *FindReferenceRequest) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+func (x *FindReferenceRequest) GetUnreleased() bool {
+	if x != nil {
+		return x.Unreleased
+	}
+	return false
+}
+
+type FoundReferences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order in which their details reached this outpost, the latest first. They have no positions.
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty on the last page. A page can have no entries, and still not be the last.
+	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// The outposts from which details are still on their way. The search can't find those payments yet.
+	DetailsAwaited []string `protobuf:"bytes,4,rep,name=details_awaited,json=detailsAwaited,proto3" json:"details_awaited,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FoundReferences) Reset() {
+	*x = FoundReferences{}
+	mi := &file_meridian_v1_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundReferences) ProtoMessage() {}
+
+func (x *FoundReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundReferences.ProtoReflect.Descriptor instead.
+func (*FoundReferences) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FoundReferences) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *FoundReferences) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
+func (x *FoundReferences) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
+	}
+	return 0
+}
+
+func (x *FoundReferences) GetDetailsAwaited() []string {
+	if x != nil {
+		return x.DetailsAwaited
+	}
+	return nil
+}
+
 type FindPaymentsRequest_Like struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -179,7 +349,7 @@ type FindPaymentsRequest_Like struct {
 
 func (x *FindPaymentsRequest_Like) Reset() {
 	*x = FindPaymentsRequest_Like{}
-	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	mi := &file_meridian_v1_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +361,7 @@ func (x *FindPaymentsRequest_Like) String() string {
 func (*FindPaymentsRequest_Like) ProtoMessage() {}
 
 func (x *FindPaymentsRequest_Like) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	mi := &file_meridian_v1_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +416,22 @@ const file_meridian_v1_search_proto_rawDesc = "" +
 	"\rFoundPayments\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
-	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPositionB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xef\x01\n" +
+	"\x14FindReferenceRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12!\n" +
+	"\fall_accounts\x18\x02 \x01(\bR\vallAccounts\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\x12(\n" +
+	"\x05since\x18\x04 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
+	"\x05until\x18\x05 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x12\n" +
+	"\x04page\x18\x06 \x01(\tR\x04page\x12\x1e\n" +
+	"\n" +
+	"unreleased\x18\a \x01(\bR\n" +
+	"unreleased\"\xac\x01\n" +
+	"\x0fFoundReferences\x12,\n" +
+	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x12'\n" +
+	"\x0fdetails_awaited\x18\x04 \x03(\tR\x0edetailsAwaitedB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_search_proto_rawDescOnce sync.Once
@@ -260,23 +445,29 @@ func file_meridian_v1_search_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_search_proto_rawDescData
 }
 
-var file_meridian_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_meridian_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_meridian_v1_search_proto_goTypes = []any{
 	(*FindPaymentsRequest)(nil),      // 0: meridian.v1.FindPaymentsRequest
 	(*FoundPayments)(nil),            // 1: meridian.v1.FoundPayments
-	(*FindPaymentsRequest_Like)(nil), // 2: meridian.v1.FindPaymentsRequest.Like
-	(*durationpb.Duration)(nil),      // 3: google.protobuf.Duration
-	(*Entry)(nil),                    // 4: meridian.v1.Entry
+	(*FindReferenceRequest)(nil),     // 2: meridian.v1.FindReferenceRequest
+	(*FoundReferences)(nil),          // 3: meridian.v1.FoundReferences
+	(*FindPaymentsRequest_Like)(nil), // 4: meridian.v1.FindPaymentsRequest.Like
+	(*durationpb.Duration)(nil),      // 5: google.protobuf.Duration
+	(*Entry)(nil),                    // 6: meridian.v1.Entry
+	(*Bound)(nil),                    // 7: meridian.v1.Bound
 }
 var file_meridian_v1_search_proto_depIdxs = []int32{
-	3, // 0: meridian.v1.FindPaymentsRequest.within:type_name -> google.protobuf.Duration
-	2, // 1: meridian.v1.FindPaymentsRequest.like:type_name -> meridian.v1.FindPaymentsRequest.Like
-	4, // 2: meridian.v1.FoundPayments.entries:type_name -> meridian.v1.Entry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: meridian.v1.FindPaymentsRequest.within:type_name -> google.protobuf.Duration
+	4, // 1: meridian.v1.FindPaymentsRequest.like:type_name -> meridian.v1.FindPaymentsRequest.Like
+	6, // 2: meridian.v1.FoundPayments.entries:type_name -> meridian.v1.Entry
+	7, // 3: meridian.v1.FindReferenceRequest.since:type_name -> meridian.v1.Bound
+	7, // 4: meridian.v1.FindReferenceRequest.until:type_name -> meridian.v1.Bound
+	6, // 5: meridian.v1.FoundReferences.entries:type_name -> meridian.v1.Entry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_search_proto_init() }
@@ -291,7 +482,7 @@ func file_meridian_v1_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_search_proto_rawDesc), len(file_meridian_v1_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

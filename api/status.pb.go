@@ -262,9 +262,11 @@ type Status struct {
 	// The outpost through which others join.
 	Sponsor string `protobuf:"bytes,40,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
 	// This outpost's buildings, if its network file names them.
-	Buildings     []*Building `protobuf:"bytes,50,rep,name=buildings,proto3" json:"buildings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Buildings []*Building `protobuf:"bytes,50,rep,name=buildings,proto3" json:"buildings,omitempty"`
+	// The other outposts that have sent this one's accounts payments with details.
+	IncomingDetails []*IncomingDetails `protobuf:"bytes,60,rep,name=incoming_details,json=incomingDetails,proto3" json:"incoming_details,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -416,6 +418,76 @@ func (x *Status) GetBuildings() []*Building {
 	return nil
 }
 
+func (x *Status) GetIncomingDetails() []*IncomingDetails {
+	if x != nil {
+		return x.IncomingDetails
+	}
+	return nil
+}
+
+// IncomingDetails says how far one outpost's details for the answering outpost have come.
+type IncomingDetails struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outpost string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	// No entry of that outpost up to this number has details that are pending here.
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Some entry that has arrived may have details that are still pending.
+	Awaited       bool `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncomingDetails) Reset() {
+	*x = IncomingDetails{}
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncomingDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncomingDetails) ProtoMessage() {}
+
+func (x *IncomingDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncomingDetails.ProtoReflect.Descriptor instead.
+func (*IncomingDetails) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IncomingDetails) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *IncomingDetails) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *IncomingDetails) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 // Building holds some of an outpost's replicas.
 type Building struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +506,7 @@ type Building struct {
 
 func (x *Building) Reset() {
 	*x = Building{}
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +518,7 @@ func (x *Building) String() string {
 func (*Building) ProtoMessage() {}
 
 func (x *Building) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +531,7 @@ func (x *Building) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Building.ProtoReflect.Descriptor instead.
 func (*Building) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Building) GetName() string {
@@ -506,7 +578,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +590,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +603,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkState) GetFrom() string {
@@ -590,7 +662,7 @@ type PlannedLinkStatus struct {
 
 func (x *PlannedLinkStatus) Reset() {
 	*x = PlannedLinkStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +674,7 @@ func (x *PlannedLinkStatus) String() string {
 func (*PlannedLinkStatus) ProtoMessage() {}
 
 func (x *PlannedLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +687,7 @@ func (x *PlannedLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedLinkStatus.ProtoReflect.Descriptor instead.
 func (*PlannedLinkStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlannedLinkStatus) GetFrom() string {
@@ -693,7 +765,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +777,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +790,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetNumber() uint32 {
@@ -960,7 +1032,7 @@ type OutpostStatus struct {
 
 func (x *OutpostStatus) Reset() {
 	*x = OutpostStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1044,7 @@ func (x *OutpostStatus) String() string {
 func (*OutpostStatus) ProtoMessage() {}
 
 func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1057,7 @@ func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus.ProtoReflect.Descriptor instead.
 func (*OutpostStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutpostStatus) GetName() string {
@@ -1241,7 +1313,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1325,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1338,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restoration) GetEndedAt() *timestamppb.Timestamp {
@@ -1364,7 +1436,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1448,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1461,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -1531,7 +1603,7 @@ type Location_Site struct {
 
 func (x *Location_Site) Reset() {
 	*x = Location_Site{}
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1615,7 @@ func (x *Location_Site) String() string {
 func (*Location_Site) ProtoMessage() {}
 
 func (x *Location_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1669,7 @@ type OutpostStatus_Stream struct {
 
 func (x *OutpostStatus_Stream) Reset() {
 	*x = OutpostStatus_Stream{}
-	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	mi := &file_meridian_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1681,7 @@ func (x *OutpostStatus_Stream) String() string {
 func (*OutpostStatus_Stream) ProtoMessage() {}
 
 func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	mi := &file_meridian_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1694,7 @@ func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Stream.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Stream) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8, 0}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *OutpostStatus_Stream) GetName() string {
@@ -1672,7 +1744,7 @@ type OutpostStatus_Alarm struct {
 
 func (x *OutpostStatus_Alarm) Reset() {
 	*x = OutpostStatus_Alarm{}
-	mi := &file_meridian_v1_status_proto_msgTypes[14]
+	mi := &file_meridian_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1756,7 @@ func (x *OutpostStatus_Alarm) String() string {
 func (*OutpostStatus_Alarm) ProtoMessage() {}
 
 func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[14]
+	mi := &file_meridian_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1769,7 @@ func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Alarm.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Alarm) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8, 1}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *OutpostStatus_Alarm) GetKind() string {
@@ -1727,7 +1799,7 @@ type OutpostStatus_Advice struct {
 
 func (x *OutpostStatus_Advice) Reset() {
 	*x = OutpostStatus_Advice{}
-	mi := &file_meridian_v1_status_proto_msgTypes[15]
+	mi := &file_meridian_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1811,7 @@ func (x *OutpostStatus_Advice) String() string {
 func (*OutpostStatus_Advice) ProtoMessage() {}
 
 func (x *OutpostStatus_Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[15]
+	mi := &file_meridian_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1824,7 @@ func (x *OutpostStatus_Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Advice.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Advice) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8, 2}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *OutpostStatus_Advice) GetTo() string {
@@ -1800,7 +1872,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x18\n" +
 	"\anumbers\x18\n" +
 	" \x03(\rR\anumbers\"\x12\n" +
-	"\x10GetStatusRequest\"\xc6\x06\n" +
+	"\x10GetStatusRequest\"\x8f\a\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1820,7 +1892,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"linkStates\x12%\n" +
 	"\x04keys\x18\x1e \x01(\v2\x11.meridian.v1.KeysR\x04keys\x12\x18\n" +
 	"\asponsor\x18( \x01(\tR\asponsor\x123\n" +
-	"\tbuildings\x182 \x03(\v2\x15.meridian.v1.BuildingR\tbuildings\"S\n" +
+	"\tbuildings\x182 \x03(\v2\x15.meridian.v1.BuildingR\tbuildings\x12G\n" +
+	"\x10incoming_details\x18< \x03(\v2\x1c.meridian.v1.IncomingDetailsR\x0fincomingDetails\"_\n" +
+	"\x0fIncomingDetails\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited\"S\n" +
 	"\bBuilding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\rR\breplicas\x12\x17\n" +
@@ -1971,88 +2048,90 @@ func file_meridian_v1_status_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_status_proto_rawDescData
 }
 
-var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meridian_v1_status_proto_goTypes = []any{
 	(*LocateRequest)(nil),         // 0: meridian.v1.LocateRequest
 	(*Location)(nil),              // 1: meridian.v1.Location
 	(*GetStatusRequest)(nil),      // 2: meridian.v1.GetStatusRequest
 	(*Status)(nil),                // 3: meridian.v1.Status
-	(*Building)(nil),              // 4: meridian.v1.Building
-	(*LinkState)(nil),             // 5: meridian.v1.LinkState
-	(*PlannedLinkStatus)(nil),     // 6: meridian.v1.PlannedLinkStatus
-	(*ReplicaStatus)(nil),         // 7: meridian.v1.ReplicaStatus
-	(*OutpostStatus)(nil),         // 8: meridian.v1.OutpostStatus
-	(*Restoration)(nil),           // 9: meridian.v1.Restoration
-	(*LinkStatus)(nil),            // 10: meridian.v1.LinkStatus
-	(*Location_Site)(nil),         // 11: meridian.v1.Location.Site
-	nil,                           // 12: meridian.v1.ReplicaStatus.WaitsEntry
-	(*OutpostStatus_Stream)(nil),  // 13: meridian.v1.OutpostStatus.Stream
-	(*OutpostStatus_Alarm)(nil),   // 14: meridian.v1.OutpostStatus.Alarm
-	(*OutpostStatus_Advice)(nil),  // 15: meridian.v1.OutpostStatus.Advice
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*Keys)(nil),                  // 18: meridian.v1.Keys
-	(*Plan)(nil),                  // 19: meridian.v1.Plan
-	(*Membership)(nil),            // 20: meridian.v1.Membership
+	(*IncomingDetails)(nil),       // 4: meridian.v1.IncomingDetails
+	(*Building)(nil),              // 5: meridian.v1.Building
+	(*LinkState)(nil),             // 6: meridian.v1.LinkState
+	(*PlannedLinkStatus)(nil),     // 7: meridian.v1.PlannedLinkStatus
+	(*ReplicaStatus)(nil),         // 8: meridian.v1.ReplicaStatus
+	(*OutpostStatus)(nil),         // 9: meridian.v1.OutpostStatus
+	(*Restoration)(nil),           // 10: meridian.v1.Restoration
+	(*LinkStatus)(nil),            // 11: meridian.v1.LinkStatus
+	(*Location_Site)(nil),         // 12: meridian.v1.Location.Site
+	nil,                           // 13: meridian.v1.ReplicaStatus.WaitsEntry
+	(*OutpostStatus_Stream)(nil),  // 14: meridian.v1.OutpostStatus.Stream
+	(*OutpostStatus_Alarm)(nil),   // 15: meridian.v1.OutpostStatus.Alarm
+	(*OutpostStatus_Advice)(nil),  // 16: meridian.v1.OutpostStatus.Advice
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*Keys)(nil),                  // 19: meridian.v1.Keys
+	(*Plan)(nil),                  // 20: meridian.v1.Plan
+	(*Membership)(nil),            // 21: meridian.v1.Membership
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
-	11, // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
-	16, // 1: meridian.v1.Location.genesis:type_name -> google.protobuf.Timestamp
+	12, // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
+	17, // 1: meridian.v1.Location.genesis:type_name -> google.protobuf.Timestamp
 	1,  // 2: meridian.v1.Status.location:type_name -> meridian.v1.Location
-	7,  // 3: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
-	7,  // 4: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
-	8,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
-	10, // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	16, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
-	16, // 8: meridian.v1.Status.clock_committed:type_name -> google.protobuf.Timestamp
-	17, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
-	6,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	5,  // 11: meridian.v1.Status.link_states:type_name -> meridian.v1.LinkState
-	18, // 12: meridian.v1.Status.keys:type_name -> meridian.v1.Keys
-	4,  // 13: meridian.v1.Status.buildings:type_name -> meridian.v1.Building
-	16, // 14: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
-	17, // 15: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
-	17, // 16: meridian.v1.LinkState.delay:type_name -> google.protobuf.Duration
-	16, // 17: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	17, // 18: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	16, // 19: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	16, // 20: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	16, // 21: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	12, // 22: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	17, // 23: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	17, // 24: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	16, // 25: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	17, // 26: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	16, // 27: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	16, // 28: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	13, // 29: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	17, // 30: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	19, // 31: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	14, // 32: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	17, // 33: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
-	16, // 34: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	9,  // 35: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	17, // 36: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	16, // 37: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	16, // 38: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	17, // 39: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	16, // 40: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	16, // 41: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	15, // 42: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	20, // 43: meridian.v1.OutpostStatus.membership:type_name -> meridian.v1.Membership
-	16, // 44: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	17, // 45: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	17, // 46: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	17, // 47: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	17, // 48: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	16, // 49: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	17, // 50: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	16, // 51: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 3: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
+	8,  // 4: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
+	9,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
+	11, // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
+	17, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	17, // 8: meridian.v1.Status.clock_committed:type_name -> google.protobuf.Timestamp
+	18, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
+	7,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
+	6,  // 11: meridian.v1.Status.link_states:type_name -> meridian.v1.LinkState
+	19, // 12: meridian.v1.Status.keys:type_name -> meridian.v1.Keys
+	5,  // 13: meridian.v1.Status.buildings:type_name -> meridian.v1.Building
+	4,  // 14: meridian.v1.Status.incoming_details:type_name -> meridian.v1.IncomingDetails
+	17, // 15: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
+	18, // 16: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
+	18, // 17: meridian.v1.LinkState.delay:type_name -> google.protobuf.Duration
+	17, // 18: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	18, // 19: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	17, // 20: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	17, // 21: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	17, // 22: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	13, // 23: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	18, // 24: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	18, // 25: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	17, // 26: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	18, // 27: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	17, // 28: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	17, // 29: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	14, // 30: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	18, // 31: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	20, // 32: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	15, // 33: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	18, // 34: meridian.v1.OutpostStatus.vault_lag:type_name -> google.protobuf.Duration
+	17, // 35: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	10, // 36: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	18, // 37: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	17, // 38: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	17, // 39: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	18, // 40: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	17, // 41: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	17, // 42: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	16, // 43: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	21, // 44: meridian.v1.OutpostStatus.membership:type_name -> meridian.v1.Membership
+	17, // 45: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	18, // 46: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	18, // 47: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	18, // 48: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	18, // 49: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	17, // 50: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	18, // 51: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	17, // 52: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -2063,14 +2142,14 @@ func file_meridian_v1_status_proto_init() {
 	file_meridian_v1_keys_proto_init()
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_roster_proto_init()
-	file_meridian_v1_status_proto_msgTypes[8].OneofWrappers = []any{}
+	file_meridian_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_status_proto_rawDesc), len(file_meridian_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

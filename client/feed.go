@@ -84,7 +84,7 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 			if page, err = c.GetAccountFeed(ctx, next); err != nil {
 				return nil, false, false, err
 			}
-			show = len(page.Entries) > 0 || len(page.TakenBack) > 0 || next.Wait == nil
+			show = len(page.Entries) > 0 || len(page.TakenBack) > 0 || len(page.LateDetails) > 0 || next.Wait == nil
 			next.Cursor, next.Since, next.Wait = page.Cursor, nil, durationpb.New(feedWait)
 			return page, show, false, nil
 		})

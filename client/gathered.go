@@ -30,6 +30,10 @@ func (p *pendingPayment) deadline() time.Time {
 	return deadline
 }
 
+func (p *pendingPayment) hasDetails() bool {
+	return p.payment.Uetr != "" || p.payment.EndToEndId != "" || p.payment.Remittance != ""
+}
+
 func (p *pendingPayment) finish(answer *api.Answer, err error) {
 	p.answer, p.err = answer, err
 	close(p.done)

@@ -13,7 +13,7 @@ const (
 	// senders is how many batches can be on their way at once. A payment never waits
 	// for others to join it: batches form only while all senders are busy.
 	senders = 4
-	// maxRowBytes keeps a full batch within api.MaxBatchBytes. No valid payment is larger.
+	// maxRowBytes keeps a full batch within api.MaxBatchBytes. The few valid payments that are larger go alone.
 	maxRowBytes = 1600
 )
 
@@ -32,6 +32,7 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	p := &pendingPayment{ctx: ctx, done: make(chan struct{}), payment: api.Payment{
 		Key: payment.Key, From: payment.From, To: payment.To,
 		AmountMinor: payment.AmountMinor, Memo: payment.Memo, PayeeName: payment.PayeeName, AllowDuplicate: payment.AllowDuplicate,
+		Uetr: payment.Uetr, EndToEndId: payment.EndToEndId, Remittance: payment.Remittance,
 	}}
 	for queue := c.payments; ctx.Err() == nil && c.ctx.Err() == nil; {
 		select {
@@ -102,6 +103,13 @@ func (c *Client) send(batch []*pendingPayment) {
 		c.send(batch[:len(batch)/2])
 		c.send(batch[len(batch)/2:])
 		return
+	}
+	// Until the network is upgraded, one payment's details have the whole request turned down.
+	if reason := Reason(err); (reason == api.ReasonRejected || reason == api.ReasonMalformed) && !Unsettled(err) {
+		if plain := slices.DeleteFunc(slices.Clone(batch), (*pendingPayment).hasDetails); 0 < len(plain) && len(plain) < len(batch) {
+			c.send(plain)
+			batch = slices.DeleteFunc(batch, func(p *pendingPayment) bool { return !p.hasDetails() })
+		}
 	}
 	if err == nil && len(response.Answers) != len(batch) {
 		err = &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonInternal, Message: "the response lacks an answer for each payment"}

@@ -38,6 +38,8 @@ const (
 	LedgerLookUpKeysProcedure = "/meridian.v1.Ledger/LookUpKeys"
 	// LedgerFindPaymentsProcedure is the procedure name of the Ledger's FindPayments RPC.
 	LedgerFindPaymentsProcedure = "/meridian.v1.Ledger/FindPayments"
+	// LedgerFindReferenceProcedure is the procedure name of the Ledger's FindReference RPC.
+	LedgerFindReferenceProcedure = "/meridian.v1.Ledger/FindReference"
 	// LedgerPlaceHoldProcedure is the procedure name of the Ledger's PlaceHold RPC.
 	LedgerPlaceHoldProcedure = "/meridian.v1.Ledger/PlaceHold"
 	// LedgerCaptureHoldProcedure is the procedure name of the Ledger's CaptureHold RPC.
@@ -192,6 +194,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("FindPayments"),
 			Procedure:        LedgerFindPaymentsProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerFindReferenceSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("FindReference"),
+			Procedure:        LedgerFindReferenceProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
@@ -589,6 +599,8 @@ type LedgerClient interface {
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
+	// FindReference gives the payments and holds that have a UETR or an end-to-end id.
+	FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error)
 	// PlaceHold reserves money for a payment. The answer's id names the hold.
 	PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error)
 	// CaptureHold pays some or all of a hold, once, and frees the rest. Call it at the payer's home.
@@ -761,6 +773,8 @@ type LedgerHandler interface {
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
+	// FindReference gives the payments and holds that have a UETR or an end-to-end id.
+	FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error)
 	// PlaceHold reserves money for a payment. The answer's id names the hold.
 	PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error)
 	// CaptureHold pays some or all of a hold, once, and frees the rest. Call it at the payer's home.
@@ -879,6 +893,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetPaymentSpec(), Handler: adapter.getPayment},
 		connect.Method{Spec: ledgerLookUpKeysSpec(), Handler: adapter.lookUpKeys},
 		connect.Method{Spec: ledgerFindPaymentsSpec(), Handler: adapter.findPayments},
+		connect.Method{Spec: ledgerFindReferenceSpec(), Handler: adapter.findReference},
 		connect.Method{Spec: ledgerPlaceHoldSpec(), Handler: adapter.placeHold},
 		connect.Method{Spec: ledgerCaptureHoldSpec(), Handler: adapter.captureHold},
 		connect.Method{Spec: ledgerReleaseHoldSpec(), Handler: adapter.releaseHold},
@@ -992,6 +1007,10 @@ func (UnimplementedLedgerHandler) LookUpKeys(context.Context, *api.LookUpKeysReq
 
 func (UnimplementedLedgerHandler) FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.FindPayments is not implemented")
+}
+
+func (UnimplementedLedgerHandler) FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.FindReference is not implemented")
 }
 
 func (UnimplementedLedgerHandler) PlaceHold(context.Context, *api.PlaceHoldRequest) (*api.Answer, error) {
@@ -1253,6 +1272,14 @@ func (c *ledgerClient) LookUpKeys(ctx context.Context, req *api.LookUpKeysReques
 func (c *ledgerClient) FindPayments(ctx context.Context, req *api.FindPaymentsRequest) (*api.FoundPayments, error) {
 	var res api.FoundPayments
 	if err := c.client.CallUnary(ctx, ledgerFindPaymentsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) FindReference(ctx context.Context, req *api.FindReferenceRequest) (*api.FoundReferences, error) {
+	var res api.FoundReferences
+	if err := c.client.CallUnary(ctx, ledgerFindReferenceSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1746,6 +1773,18 @@ func (h ledgerHandler) findPayments(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.FindPayments(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) findReference(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.FindReferenceRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindReference(ctx, &req)
 	if err != nil {
 		return err
 	}

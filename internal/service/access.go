@@ -45,6 +45,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerGetPaymentProcedure:        reader,
 	apiconnect.LedgerLookUpKeysProcedure:        reader,
 	apiconnect.LedgerFindPaymentsProcedure:      reader,
+	apiconnect.LedgerFindReferenceProcedure:     reader,
 	apiconnect.LedgerGetBalanceProcedure:        reader,
 	apiconnect.LedgerListHoldsProcedure:         reader,
 	apiconnect.LedgerGetStatementProcedure:      reader,

@@ -114,6 +114,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
 		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
+		"FindReference":     {readers, `{"account":"earth-1:1","text":"inv-1"}`},
 		"GetBalance":        {readers, account},
 		"GetStatement":      {readers, account},
 		"ListHolds":         {readers, account},

@@ -86,7 +86,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 	for _, a := range []string{account, second} {
 		rig.Must(owner.OpenAccount(ctx, &api.OpenAccountRequest{Key: a, Account: a, Name: private, BalanceMinor: 1000}))(t)
 	}
-	paid := rig.Must(owner.Pay(ctx, &api.Payment{Key: "first", From: account, To: second, AmountMinor: 5, Memo: private}))(t)
+	paid := rig.Must(owner.Pay(ctx, &api.Payment{Key: "first", From: account, To: second, AmountMinor: 5, Memo: private, EndToEndId: "inv-1"}))(t)
 	holder := rig.Must(owner.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleHolder, Account: account, Label: private}))(t)
 	quoted := func(text string) string { return `"` + text + `"` }
 	values := map[string]string{
@@ -94,13 +94,13 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 		"key": `"first"`, "amount_minor": "5", "role": `"holder"`, "within": `"3600s"`, "release_after": `"3600s"`, "since": `{"position":1}`,
 		"forward_to": `"earth-1:40000"`, "RenameAccountRequest.name": `"Mine"`, "per_day_minor": "5",
 		"id": quoted(paid.Id), "payment": "{}", "payments": "{}", "keys": "{}", "like": "{}",
-		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`,
+		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "",
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),
 		"IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",
 	}
 	// These take away what a request can be refused for, so that only its answer can keep the banks apart.
 	vague := map[string]string{
-		"AccountFeedRequest.account": "", "all_accounts": "true",
+		"AccountFeedRequest.account": "", "FindReferenceRequest.account": "", "all_accounts": "true",
 		"like": "", "ListTokensRequest.id": "", "ListTokensRequest.account": "", "RevokeTokenRequest.id": quoted(owner.Token.Id),
 		"GetPaymentRequest.id": quoted(paid.Id), "GetPaymentRequest.payer": "", "GetPaymentRequest.key": "",
 	}

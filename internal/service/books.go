@@ -51,7 +51,7 @@ func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, w
 			}
 		}
 		s.dateCredits(l, page.Rows)
-		return page, nil
+		return page, addDetails(ctx, l, page.Rows)
 	})
 	return page, cursor{label: at.label, place: page.Next}.encode(), err
 }
@@ -99,6 +99,7 @@ func (s *queries) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.B
 		return nil, err
 	}
 	out.Entries, out.NextPage, out.FinalPosition, out.Progress = s.entries(page.Rows), next, uint64(page.FinalPosition), page.Progress
+	out.DetailsPending = countPending(out.Entries)
 	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.Books_Account {
 		return &api.Books_Account{Account: s.net().FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
 	})

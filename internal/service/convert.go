@@ -132,6 +132,10 @@ func (s *wording) fillEntry(e *entrySpace, row *ledger.Row, names *strings.Build
 		Key:         row.Key,
 		SpendableBy: stamp(row.SpendableBy),
 	}
+	if row.DetailsState != entry.NoDetails {
+		uetr, _ := row.Details.UETR.AppendText(space[:0]) // it can't fail
+		e.Details, e.Uetr, e.EndToEndId, e.Remittance = row.DetailsState.String(), keep(uetr), row.Details.EndToEndID, row.Details.Remittance
+	}
 	s.describeTerms(row, &e.Entry)
 }
 

@@ -65,10 +65,3 @@ func TestNoRequestWorksThatAnotherReleaseWouldPayDifferently(t *testing.T) {
 		}
 	}
 }
-
-// The last release would ignore any other field of a payment, and pay without that condition.
-func TestAPaymentHasOnlyTheFieldsThatTheLastReleaseKnows(t *testing.T) {
-	if fields := new(api.Payment).ProtoReflect().Descriptor().Fields(); fields.Len() != 7 {
-		t.Errorf("a Payment has the field %s: give it a message and a call of its own", fields.Get(fields.Len()-1).Name())
-	}
-}

@@ -116,6 +116,7 @@ var advice = map[ledger.Reason]string{
 	ledger.DepositLimit:      "this would pass the bank's limit on net deposits, or the outpost's on all deposits; after a restore, an operator must give the bank its limit again",
 	ledger.NoAccountNumbers:  "this outpost or bank has no account numbers left; after a restore, a bank must name the account, or be issued a token with --unused-accounts",
 	ledger.BatchRefused:      "another payment of the atomic batch was refused, so the batch did not pay this one, or use its own key",
+	ledger.InvalidDetails:    "a UETR is a UUID of version 4, an end-to-end id has up to 35 characters, and remittance text up to 140",
 	ledger.ReleaseInPast:     "the release time has passed, by the outpost's clock; give a later one, or none to pay at once",
 	ledger.ReleaseTooFar:     "the release time is over five years ahead",
 	request.ClockInDoubt:     "the outpost's clock may be behind, so it can't count a wait or tell whether a hold has expired until it hears another outpost or an operator runs `meridian clock accept`; a dated payment can give a time instead",

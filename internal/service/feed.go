@@ -33,12 +33,17 @@ func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 		accounts := who.Accounts()
 		who.ChargeAsSweep()
 		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, (*ledger.Queries).FeedOfAllCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+			if in.LateDetails {
+				return l.FeedOfAllWithDetails(accounts, cursor, limit)
+			}
 			return l.FeedOfAll(accounts, cursor, limit)
 		}}, nil
 	}
 	account, err := s.readable(ctx, in.Account)
 	return feedSource{s.feedLabel(account), watch.Account(account), (*ledger.Queries).FeedCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
-		if in.Unreleased {
+		if in.LateDetails {
+			return l.FeedWithDetails(account, cursor, limit, in.Unreleased)
+		} else if in.Unreleased {
 			return l.FeedWithUnreleased(account, cursor, limit)
 		}
 		return l.Feed(account, cursor, limit)
@@ -70,6 +75,9 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				start = at.encode()
 			}
 			page, err := source.read(l, at.place, limit)
+			if err == nil && !in.LateDetails {
+				err = addDetails(ctx, l, page.Rows)
+			}
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
 		})
@@ -77,13 +85,13 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			at.place = page.Next
 		}
 		s.wakeAt(ctx, page.NextRelease)
-		return len(page.Rows) > 0 || page.TakenBack != nil || page.More, err
+		return len(page.Rows) > 0 || len(page.LateDetails) > 0 || page.TakenBack != nil || page.More, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{
-		Entries: s.entries(page.Rows), Cursor: in.Cursor, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
+		Entries: s.entries(page.Rows), LateDetails: s.entries(page.LateDetails), Cursor: in.Cursor, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
 			return &api.TakenBack{Outpost: s.net().Name(id.Stream), Number: uint64(id.Number)}
 		}),

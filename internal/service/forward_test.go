@@ -2,7 +2,7 @@ package service_test
 
 import (
 	"errors"
-	"slices"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,7 +75,7 @@ func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
 }
 
 func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
-	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true}
+	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true, Uetr: uetr, EndToEndId: "inv-1", Remittance: "Seeds"}
 	for m, i := full.ProtoReflect(), 0; i < m.Descriptor().Fields().Len(); i++ {
 		if field := m.Descriptor().Fields().Get(i); !m.Has(field) {
 			t.Fatalf("set %s here, since it must be passed on too", field.Name())
@@ -100,7 +100,7 @@ func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
 			} else {
 				rig.Must(c.PayBatch(rig.Context(t), batch))(t)
 			}
-			if first, second := <-arrived, <-arrived; len(first) != len(rows) || !slices.Equal(first, second) {
+			if first, second := <-arrived, <-arrived; len(first) != len(rows) || !reflect.DeepEqual(first, second) {
 				t.Errorf("the first leader got %+v, and the second %+v", first, second)
 			}
 		})

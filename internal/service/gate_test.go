@@ -41,10 +41,11 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 	const account = `{"account":"earth-1:1"}`
 	small := map[protoreflect.Name]bool{"GetStatus": true, "Locate": true, "ListConjunctions": true, "GetCredit": true, "GetRoster": true, "PreviewContacts": true} // the last is charged by its request
 	bodies := map[protoreflect.Name]string{
-		"GetPayment":   `{"id":"earth-1-1"}`,
-		"FindPayments": `{"outpost":"earth-1","within":"60s"}`,
-		"GetBalance":   `{"account":"earth-1:1","as_of":{"position":"1"}}`,
-		"GetStatement": account, "ListHolds": account, "GetAccountFeed": account, "FollowAccount": account,
+		"GetPayment":    `{"id":"earth-1-1"}`,
+		"FindPayments":  `{"outpost":"earth-1","within":"60s"}`,
+		"FindReference": `{"account":"earth-1:1","text":"inv-1"}`,
+		"GetBalance":    `{"account":"earth-1:1","as_of":{"position":"1"}}`,
+		"GetStatement":  account, "ListHolds": account, "GetAccountFeed": account, "FollowAccount": account,
 	}
 	c, methods, reads := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods(), 0
 	for i := range methods.Len() {

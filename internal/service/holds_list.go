@@ -27,7 +27,7 @@ func (s *queries) ListHolds(ctx context.Context, in *api.ListHoldsRequest) (*api
 	if account.Home() != s.home {
 		return nil, rpc.Problemf(api.ReasonWrongOutpost, "only its home, %s, lists an account's holds", s.net().Name(account.Home()))
 	}
-	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Page, error) { return l.OpenHolds(account, at.place, limit) })
+	page, err := scan(ctx, s.reading, withDetails(ctx, func(l *ledger.Queries) (ledger.Page, error) { return l.OpenHolds(account, at.place, limit) }))
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}

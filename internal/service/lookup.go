@@ -39,6 +39,9 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 			leaving = l.Summary().Roster.Leaving.Has(s.home)
 			rows := []ledger.Row{found.Row}
 			s.dateCredits(l, rows)
+			if err == nil {
+				err = addDetails(ctx, l, rows)
+			}
 			if found.Row = rows[0]; err == nil {
 				later, err = l.KnownSequels(&found.Row)
 			}
@@ -109,7 +112,7 @@ func (s *reading) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 			if errors.Is(err, ledger.ErrLost) || errors.Is(err, ledger.ErrRemade) {
 				return found, s.endedID(id, err)
 			}
-			if err == nil && !who.Reads(found.Row.From) && (!who.Reads(found.Row.To) || l.NamesLostPayee(&found.Row)) {
+			if err == nil && !who.isParty(l, &found.Row) {
 				return ledger.Found{}, ledger.ErrNotFound
 			}
 			return found, err
@@ -188,7 +191,10 @@ func (s *queries) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			case found.Refusal != 0:
 				result.Outcome, result.Reason, result.Fingerprint = api.OutcomeRefused, found.Refusal.String(), found.Fingerprint
 			default:
-				result.Outcome, result.Entry, result.Fingerprint = api.OutcomeAccepted, s.entry(&found.Row), found.Fingerprint
+				result.Outcome, result.Fingerprint = api.OutcomeAccepted, found.Fingerprint
+				if result.Entry, err = s.detailedEntry(ctx, l, &found.Row); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if in.RunKeys {
@@ -208,6 +214,7 @@ func (s *queries) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 // lookUpRequest converts a key, with as much of its payment as the caller gave.
 func (s *queries) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
 	r = ledger.Request{Kind: entry.Payment, Key: k.Key, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
+	r.Details = entry.Details{Remittance: k.Remittance}.OrNil()
 	if r.From, err = s.keyScope(ctx, k.Payer, k.Key); err != nil || k.To == "" {
 		return r, err
 	}

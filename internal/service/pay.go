@@ -162,9 +162,6 @@ var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only fro
 // paymentRequest converts a payment. With a problem, the request names no accounts.
 func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
 	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
-	if p.HasDetails() {
-		return request, errUnknownField
-	}
 	from, problem := s.account(ctx, p.From)
 	if problem != nil {
 		return request, problem
@@ -174,6 +171,9 @@ func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payme
 	}
 	to, problem := s.account(ctx, p.To)
 	if problem == nil {
+		request.Details, problem = detailsOf(p)
+	}
+	if problem == nil {
 		request.From, request.To = from, to
 	}
 	return request, problem
@@ -181,10 +181,14 @@ func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payme
 
 // requestedPayment undoes paymentRequest.
 func (s *payments) requestedPayment(r *ledger.Request) *api.Payment {
-	return &api.Payment{
+	p := &api.Payment{
 		From: s.net().FormatAccount(r.From), To: s.net().FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
 	}
+	if d := r.Details; d != nil {
+		p.Uetr, p.EndToEndId, p.Remittance = d.UETR.String(), d.EndToEndID, d.Remittance
+	}
+	return p
 }
 
 // submitOne makes one request, for which "invalid" is the call's error.

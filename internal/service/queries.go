@@ -105,7 +105,7 @@ func (s *queries) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	var coverage *api.Coverage
 	var next string
 	var opening, closing *int64
-	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (none ledger.Page, err error) {
+	page, err := scan(ctx, s.reading, withDetails(ctx, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if err := at.trusted(); err != nil {
 			return none, err
 		}
@@ -129,7 +129,7 @@ func (s *queries) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			opening, closing = new(int64(page.Ends.Opening)), new(int64(page.Ends.Closing))
 		}
 		return page, err
-	})
+	}))
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
@@ -145,7 +145,7 @@ func (s *queries) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	return &api.Statement{
 		UnreleasedLeftOut: uint32(page.UnreleasedLeftOut + len(page.Rows) - len(entries)),
 		Entries:           entries, NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
-		OpeningMinor: opening, ClosingMinor: closing,
+		OpeningMinor: opening, ClosingMinor: closing, DetailsPending: countPending(entries),
 		AdvisedMinor: sumOrEmpty(page.Ahead.Total()), ClearedThrough: stamp(page.Ahead.Through),
 	}, nil
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -122,7 +123,9 @@ func measurePage(result any) (count int, bytes int64) {
 	var text int
 	switch page := result.(type) {
 	case ledger.Page:
-		rows = page.Rows
+		if rows = page.Rows; page.LateDetails != nil {
+			rows = slices.Concat(rows, page.LateDetails)
+		}
 	case ledger.BooksPage:
 		for i := range page.Accounts {
 			text += len(page.Accounts[i].Name)
@@ -142,7 +145,7 @@ func measurePage(result any) (count int, bytes int64) {
 		return 0, int64(len(page.GetResults()))*admission.PageRowBytes + textCopies*int64(page.SizeVT())
 	}
 	for i := range rows {
-		text += len(rows[i].Memo)
+		text += len(rows[i].Memo) + len(rows[i].Details.EndToEndID) + len(rows[i].Details.Remittance)
 	}
 	return len(rows), int64(admission.PageRowBytes*len(rows) + textCopies*text)
 }

@@ -44,7 +44,7 @@ func (s *queries) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		return nil, err
 	}
 	var next string
-	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Page, error) {
+	page, err := scan(ctx, s.reading, withDetails(ctx, func(l *ledger.Queries) (ledger.Page, error) {
 		if err := at.trusted(); err != nil {
 			return ledger.Page{}, err
 		}
@@ -52,7 +52,7 @@ func (s *queries) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
 		next = cursor{label: at.label, place: page.Next}.encode()
 		return page, err
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}

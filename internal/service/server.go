@@ -80,6 +80,7 @@ type Node interface {
 	Estimate(row ledger.Row, at entry.Outpost) outlook.Estimate
 	LackingContacts(contacts.Version) []entry.Outpost
 	Status() *api.Status
+	Summary() *ledger.Summary
 }
 
 var _ Node = (*node.Node)(nil)

@@ -53,6 +53,10 @@ func (s *payments) CaptureHold(ctx context.Context, in *api.CaptureHoldRequest) 
 	if err = cmp.Or(err, checkPart(in.AmountMinor)); err != nil {
 		return nil, err
 	}
+	var problem *rpc.Problem
+	if r.Details, problem = detailsOf(in); problem != nil {
+		return nil, problem
+	}
 	r.Kind, r.Key, r.AllowDuplicate = request.Capture, in.Key, in.AllowDuplicate
 	r.Amount, r.Memo = cmp.Or(entry.Amount(in.GetAmountMinor()), hold.Reserves()), cmp.Or(in.Memo, hold.Memo)
 	return s.submitSequel(ctx, apiconnect.LedgerCaptureHoldProcedure, in, hold.took, r)
@@ -93,6 +97,10 @@ func (s *payments) ending(ctx context.Context, id string) (hold namedEntry, r le
 }
 
 func (s *payments) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answer, error) {
+	details, problem := detailsOf(in)
+	if problem != nil {
+		return nil, problem
+	}
 	paid, err := s.refunded(ctx, in)
 	switch err = cmp.Or(err, checkPart(in.AmountMinor)); {
 	case err != nil:
@@ -104,7 +112,7 @@ func (s *payments) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answ
 	}
 	return s.submitSequel(ctx, apiconnect.LedgerRefundProcedure, in, paid.took, ledger.Request{
 		Kind: request.Refund, From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
-		Key: in.Key, Memo: cmp.Or(in.Memo, paid.Memo), AllowDuplicate: in.AllowDuplicate,
+		Key: in.Key, Memo: cmp.Or(in.Memo, paid.Memo), AllowDuplicate: in.AllowDuplicate, Details: details,
 	})
 }
 

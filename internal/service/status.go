@@ -45,6 +45,9 @@ func (s *statusCalls) location(term uint64) *api.Location {
 func (s *statusCalls) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
 	status := s.node.Status()
 	status.Location = s.location(status.Replica.Term)
+	if summary := s.node.Summary(); summary != nil {
+		status.IncomingDetails = s.incomingDetails(summary)
+	}
 	for _, r := range status.Replicas {
 		r.Api = s.peers.peer(network.SlotNumbered(r.Number)).Address
 	}

@@ -56,6 +56,8 @@ type scripted struct {
 	watches watch.Index
 }
 
+func (*scripted) Summary() *ledger.Summary { return nil }
+
 func (n *scripted) Watches() *watch.Index { return &n.watches }
 
 func (n *scripted) Network() *network.Network   { return n.net }

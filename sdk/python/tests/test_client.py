@@ -80,6 +80,13 @@ class ClientTest(unittest.TestCase):
             self.assertRaises(TypeError, client.pay, payment(1, amount))
         self.assertEqual(uuid.UUID(new_key()).version, 7)
 
+    def test_details_reach_the_payee_and_are_found(self):
+        client, reference = self.connect(), new_key()[-12:]
+        paid = client.pay(m.Payment(key=new_key(), from_="earth-1:9", to="earth-1:10", amount_minor=1, end_to_end_id=reference, remittance="März"))
+        found = client.find_reference(m.FindReferenceRequest(account="earth-1:10", text=reference))
+        self.assertEqual([(e.id, e.details, e.remittance) for e in found.entries], [(paid.id, "present", "März")])
+        self.fails("invalid", "invalid_details", client.pay, m.Payment(key=new_key(), from_="earth-1:9", to="earth-1:10", amount_minor=1, uetr=reference))
+
     def test_a_zero_that_is_given_is_sent(self):
         client = self.connect()
         client.limit_account(m.LimitAccountRequest(key=new_key(), account="earth-1:6", per_day_minor=0))

@@ -56,7 +56,7 @@ async function* followAccount(calls: Unary, init: AccountFeedInit, signal?: Abor
     if (page.startCursor && page.entries.length > 0) {
       yield create(api.AccountFeedPageSchema, { cursor: page.startCursor, finalPosition: page.finalPosition });
     }
-    if (first || page.entries.length > 0 || page.takenBack.length > 0) yield page;
+    if (first || page.entries.length > 0 || page.takenBack.length > 0 || page.lateDetails.length > 0) yield page;
   }
 }
 

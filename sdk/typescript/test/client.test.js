@@ -42,6 +42,14 @@ test("amounts are exact", async () => {
   assert.match(newKey(), /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/);
 });
 
+test("details reach the payee, and are found", async () => {
+  const client = connect(), reference = newKey().slice(-12), money = { from: "earth-1:9", to: "earth-1:10", amountMinor: 1n };
+  const paid = await client.pay({ ...money, key: newKey(), endToEndId: reference, remittance: "März" });
+  const { entries } = await client.findReference({ account: "earth-1:10", text: reference });
+  assert.deepEqual(entries.map((e) => [e.id, e.details, e.remittance]), [[paid.id, "present", "März"]]);
+  await assert.rejects(client.pay({ ...money, key: newKey(), uetr: reference }), { reason: "invalid_details" });
+});
+
 test("a field that would be dropped or changed is refused", async () => {
   const client = connect();
   const { id } = await client.pay(payment(8, 50n));

@@ -46,6 +46,10 @@ class Calls(ABC):
         """FindPayments gives the recent payments that have a payee, amount and memo from a list."""
         return self._call("FindPayments", "read", request, m.FoundPayments)
 
+    def find_reference(self, request: m.FindReferenceRequest) -> m.FoundReferences:
+        """FindReference gives the payments and holds that have a UETR or an end-to-end id."""
+        return self._call("FindReference", "read", request, m.FoundReferences)
+
     def place_hold(self, request: m.PlaceHoldRequest) -> m.Answer:
         """PlaceHold reserves money for a payment. The answer's id names the hold."""
         return self._call("PlaceHold", "write", request, m.Answer)

@@ -88,7 +88,7 @@ class Client(Calls):
             first, request = request.wait is None, replace(request, cursor=page.cursor, since=None, wait=_FEED_WAIT)
             if page.start_cursor and page.entries:
                 yield m.AccountFeedPage(cursor=page.start_cursor, final_position=page.final_position)
-            if first or page.entries or page.taken_back:
+            if first or page.entries or page.taken_back or page.late_details:
                 yield page
 
     def follow_history(self, request: m.HistoryRequest) -> Iterator[m.HistoryPage]:

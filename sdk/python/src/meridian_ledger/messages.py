@@ -363,8 +363,7 @@ class CreditChoice:
 
 @dataclass(kw_only=True, slots=True)
 class DatedPayment:
-    """DatedPayment debits the payer now, and lets the payee spend the money from a time up to five years ahead.
-    The time is no field of Payment, because a replica of the previous release would ignore it there and pay at once."""
+    """DatedPayment debits the payer now, and lets the payee spend the money from a time up to five years ahead."""
     payment: Payment | None = None
     release_at: Timestamp | None = None
     """Give one of these. release_after counts from acceptance. A key must repeat whichever it was first sent with.
@@ -442,9 +441,8 @@ class Entry:
     """The key of the request that made it, or of its atomic batch if the row had none. Only GetBooks and the feed of all accounts have it, for
     an entry that one of those accounts made while it was a bank's. It is empty if a restore has lost the key."""
     details: str = ""
-    """Empty unless the entry has details, this is its payer's or its payee's home, and the token may read one of the two accounts.
-    It is then "present", "pending" while they are on their way to the payee's home, or "lost" if they will never come.
-    The history never has details."""
+    """Empty unless the entry has details, and the token may read its payer's or its payee's account. It is then "present", "pending" while they are
+    on their way to the payee's home, "lost" if they will never come, or "elsewhere" at an outpost that is neither home. The history never has details."""
     uetr: str = ""
     """As in the Payment, if the details are present."""
     end_to_end_id: str = ""
@@ -493,6 +491,24 @@ class FindPaymentsRequestLike:
 
 
 @dataclass(kw_only=True, slots=True)
+class FindReferenceRequest:
+    """FindReferenceRequest looks for the entries, pending or final, that have a UETR or an end-to-end id."""
+    account: str = ""
+    """One of this outpost's accounts, as payer or payee."""
+    all_accounts: bool = False
+    """In place of `account`: every account of this outpost that the token may read."""
+    text: str = ""
+    """A whole UETR or end-to-end id. The case of the letters A to Z, and spaces at its ends, don't count."""
+    since: Bound | None = None
+    """Only times can bound a search."""
+    until: Bound | None = None
+    page: str = ""
+    """The last page's next_page. It is refused if the rest of the request differs."""
+    unreleased: bool = False
+    """As in a GetStatementRequest. With all_accounts, dated payments are always listed."""
+
+
+@dataclass(kw_only=True, slots=True)
 class FirstAnswer:
     """FirstAnswer is what became of the request that used a key first."""
     outcome: str = ""
@@ -510,6 +526,17 @@ class FoundPayments:
     next_page: str = ""
     """Empty on the last page. A page can have no entries, and still not be the last."""
     final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class FoundReferences:
+    entries: list[Entry] = field(default_factory=list)
+    """In the order in which their details reached this outpost, the latest first. They have no positions."""
+    next_page: str = ""
+    """Empty on the last page. A page can have no entries, and still not be the last."""
+    final_position: int = 0
+    details_awaited: list[str] = field(default_factory=list)
+    """The outposts from which details are still on their way. The search can't find those payments yet."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -691,6 +718,16 @@ class HoldList:
     next_page: str = ""
     """Empty on the last page. An earlier page can be short, or have no holds."""
     final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class IncomingDetails:
+    """IncomingDetails says how far one outpost's details for the answering outpost have come."""
+    outpost: str = ""
+    through: int = 0
+    """No entry of that outpost up to this number has details that are pending here."""
+    awaited: bool = False
+    """Some entry that has arrived may have details that are still pending."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1246,7 +1283,7 @@ class Payment:
     uetr: str = ""
     """The last three fields are the payment's details. Unlike the memo, they go only to the payee's home, and only
     tokens that may read the payer's or the payee's account see them.
-    The UETR is a UUID in the form 8-4-4-4-12. It is shown in lower case."""
+    The UETR is a UUID of version 4, with its hyphens. It is shown in lower case."""
     end_to_end_id: str = ""
     """The payer's reference, such as an invoice number: up to 35 characters."""
     remittance: str = ""
@@ -1647,6 +1684,8 @@ class Status:
     """The outpost through which others join."""
     buildings: list[Building] = field(default_factory=list)
     """This outpost's buildings, if its network file names them."""
+    incoming_details: list[IncomingDetails] = field(default_factory=list)
+    """The other outposts that have sent this one's accounts payments with details."""
 
 
 @dataclass(kw_only=True, slots=True)
