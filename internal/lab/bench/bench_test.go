@@ -207,6 +207,14 @@ func TestConjunction(t *testing.T) {
 	}
 }
 
+func TestAConjunctionWithReferences(t *testing.T) {
+	longtest.Slow(t)
+	o := small(t, 4, 1)
+	o.Payments, o.References = 20_000, true
+	report, err := Conjunction(t.Context(), o, ConjunctionOptions{})
+	fields(t, report, err, "catchup_s", "details_s", "find_p99_ms")
+}
+
 func TestRunsThatCannotStart(t *testing.T) {
 	o := small(t, 2, 3)
 	if _, err := Conjunction(t.Context(), o, ConjunctionOptions{}); !errors.Is(err, ErrUsage) {

@@ -89,6 +89,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 		c.slack += c.network.Wall(c.FlapDark)
 	}
 	returned := time.Now()
+	reportDetails := c.watchDetails(returned)
 	if err := c.faults("restore", c.returning...); err != nil {
 		return err
 	}
@@ -118,6 +119,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	after, err := c.inflow()
 	c.abortOn(err)
 	stages := c.readStages()
+	reportDetails() // while the troubles and the live traffic last
 	close(over)
 	err = live.stop()
 	weather.Wait()

@@ -65,6 +65,7 @@ type Options struct {
 	Keys        workload.KeyStyle
 	Habits      []workload.Habit
 	RandomMemos float64 // the share of payments that have one
+	References  bool    // every payment has workload.References
 	// sizes replaces the number of accounts at some outposts.
 	sizes map[entry.Outpost]int
 

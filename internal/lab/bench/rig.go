@@ -56,10 +56,11 @@ type rig struct {
 	replicas   [][]*watchedReplica
 	closers    []func()
 
-	checker  *check.Checker
-	sites    []site
-	growth   []growth
-	accepted atomic.Int64
+	checker    *check.Checker
+	references references
+	sites      []site
+	growth     []growth
+	accepted   atomic.Int64
 	// probes watch the network and tell the checker things, so they end before it judges.
 	probes     sync.WaitGroup
 	probing    context.Context
@@ -110,6 +111,9 @@ func run(ctx context.Context, o Options, s scenario) (report *Report, err error)
 	r.awaitLeads()
 	if err = s.drive(r); err == nil {
 		err = r.verify()
+	}
+	if err == nil {
+		err = r.verifyDetails()
 	}
 	switch {
 	case errors.Is(r.err(), errForked):

@@ -38,6 +38,7 @@ type sender struct {
 	messages []api.Payment
 	pointers []*api.Payment
 	receipts []check.Receipt
+	hashes   []uint64 // of the receipts' details
 	keys     []byte
 }
 
@@ -123,6 +124,9 @@ func (s *sender) compose(t ticket) {
 		m.AmountMinor, m.Memo = int64(r.Amount), r.Memo
 		s.pointers = append(s.pointers, m)
 	}
+	if s.rig.options.References {
+		addReferences(s.pointers)
+	}
 }
 
 // draw adds a payment for each of s.keys.
@@ -167,7 +171,7 @@ func (s *sender) call(home entry.Outpost) (answers []*api.Answer, final entry.Po
 }
 
 func (s *sender) record(t ticket, sent time.Time, answers []*api.Answer, final entry.Position) error {
-	s.receipts = s.receipts[:0]
+	s.receipts, s.hashes = s.receipts[:0], s.hashes[:0]
 	var cleared entry.Stamp
 	for i, message := range answers {
 		r := &s.requests[i]
@@ -193,6 +197,9 @@ func (s *sender) record(t ticket, sent time.Time, answers []*api.Answer, final e
 				Number: answer.Number,
 				Fields: check.Fields{From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo},
 			})
+			if m := s.pointers[i]; m.Uetr != "" {
+				s.hashes = append(s.hashes, detailsHash(t.home, answer.Number, m.Uetr, m.EndToEndId, m.Remittance))
+			}
 		}
 	}
 	s.outposts[t.home].answered(t.due, sent, len(s.receipts), t.payments-len(s.receipts), len(answers)-t.payments)
@@ -203,6 +210,9 @@ func (s *sender) record(t ticket, sent time.Time, answers []*api.Answer, final e
 		return nil
 	}
 	s.rig.checker.Acknowledged(t.home, check.Reach{Final: final, Cleared: cleared}, s.receipts...)
+	if len(s.hashes) > 0 {
+		s.rig.references.acknowledged(t.home, s.receipts, s.hashes)
+	}
 	s.rig.sites[t.home].acknowledged(s.receipts[len(s.receipts)-1])
 	s.rig.accepted.Add(int64(len(s.receipts)))
 	if s.accepted != nil {

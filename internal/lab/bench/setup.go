@@ -229,7 +229,11 @@ func (r *rig) connect() error {
 }
 
 func (r *rig) diskNeed(home entry.Outpost, payments int64) int64 {
-	return replicaBytes + int64(float64(payments)*(historyBytes+r.options.memoBytes()+keyBytes*r.population.Share(home)))
+	own := float64(keyBytes)
+	if r.options.References {
+		own += 1.5 * detailsBytes // with those that come from other outposts
+	}
+	return replicaBytes + int64(float64(payments)*(historyBytes+r.options.memoBytes()+own*r.population.Share(home)))
 }
 
 // checkRoom allows for the room below which replicas turn payments away.
