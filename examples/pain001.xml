@@ -16,7 +16,7 @@
       <DbtrAcct><Id><Othr><Id>mars:1</Id></Othr></Id></DbtrAcct>
       <DbtrAgt><FinInstnId/></DbtrAgt>
       <CdtTrfTxInf>
-        <PmtId><EndToEndId>inv-1041</EndToEndId></PmtId>
+        <PmtId><EndToEndId>inv-1041</EndToEndId><UETR>8a562c67-ca16-48ba-b074-65581be6f011</UETR></PmtId>
         <Amt><InstdAmt Ccy="EUR">12.50</InstdAmt></Amt>
         <Cdtr><Nm>Holder 2</Nm></Cdtr>
         <CdtrAcct><Id><Othr><Id>mars:2</Id></Othr></Id></CdtrAcct>

@@ -159,3 +159,21 @@ func TestEachLineageOfAVaultCanBeComparedAndDiscarded(t *testing.T) {
 	o.check(os.Truncate(bad, 3))
 	o.run("backup compare "+string(earlier[1])+" --replica mars/1 --json", 0, `"gaps":["`)
 }
+
+func TestALostPaymentIsPaidAgainWithItsDetails(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("fault blackout mars", 0, "")
+	const pay = "pay mars:1 earth:1 7.00 --key k --uetr 8a562c67-ca16-48ba-b074-65581be6f011 --end-to-end-id 1.5E+10 --remittance =A1 --timeout 2m"
+	o.run(pay, 0, "")
+	o.awaitBackup("late", "mars/1")
+	o.destroyMars()
+	o.run(restoreMars+"--from-peers", 0, "opening balances")
+	o.bringMarsBack()
+	o.run("balance mars:1 --timeout 2m", 0, "")
+
+	o.run("backup compare late --replica mars/1 --sheet missing.csv --json", 0, `"rows":1,`)
+	o.run("pay --file missing.csv --run missing --json --timeout 2m", 0, `"new":1,`)
+	o.run(pay, 0, "Already accepted")
+	o.awaitOutput("statement earth:1 --format jsonl", 0, `"uetr":"8a562c67-ca16-48ba-b074-65581be6f011","end_to_end_id":"1.5E+10","remittance":"=A1"`)
+}

@@ -49,6 +49,8 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
   - catchup_floor_s: the true light time, plus the time to send the backlog at codec_bytes_per_payment and the channel's true rate. It allows for outages, loss and IP headers. The slower direction counts, so a small run's floor is the 46 minutes from Mars to Ceres by way of Earth.
   - catchup_over_floor: the ratio of those two.
   - credits_s: from the channel's return until Mars can spend every credit that was then at least 30 minutes old, sampled on about 64 accounts. It is left out after a shorter blackout.
+  - details_s: with --references, from the channel's return until Mars has the details of every earlier payment to it.
+  - find_p50_ms, find_p99_ms: with --references, the time to find a UETR or an invoice number among all accounts of an outpost, once the run is over. Every scenario gives them.
   - credits_spent_ahead: how many of those accounts, up to 3, then spent all their money before the entries arrived.
   - credits_excess_p99_s: from when a new payment to Mars was due until it can be spent, less the time that it and every watermark need to arrive. 20 are timed each wall second.
   - live_excess_p99_s: the same until Mars shows the payment, less the true light time over the links that are up.

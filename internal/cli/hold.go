@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 // terms is what an entry says of a hold or a refund.
@@ -35,6 +36,7 @@ func (r *receipt) complete(ctx context.Context, home *client.Client) {
 	if found, err := home.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID}); err == nil {
 		e := found.Entry
 		r.Kind, r.From, r.To, r.Amount, r.Memo, r.terms = e.Kind, e.From, e.To, e.AmountMinor, e.Memo, termsOf(e)
+		r.Details = export.DetailsOf(e)
 	}
 }
 
@@ -70,6 +72,7 @@ type placeCommand struct {
 	Expires   string `default:"7d" placeholder:"D" help:"Free the money after this much mission time, if the hold is still open."`
 	Memo      string `type:"text" placeholder:"M" help:"Up to 140 characters, which the payee sees."`
 	PayeeName string `placeholder:"N" help:"Refuse the hold unless the payee's account has this name."`
+	detailsFlags
 	keyFlag
 	duplicateFlag
 }
@@ -86,19 +89,19 @@ func (c *placeCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("--expires must be a length of time, such as 30m or 7d")
 	}
 	amount, err := positiveAmount(c.Amount)
-	if err = cmp.Or(err, checkText("--memo", c.Memo), checkText("--payee-name", c.PayeeName)); err != nil {
+	if err = cmp.Or(err, checkText("--memo", c.Memo), checkText("--payee-name", c.PayeeName), c.checkDetails()); err != nil {
 		return err
 	}
-	r := &receipt{Kind: "hold", From: c.From, To: c.To, Memo: c.Memo, terms: terms{Held: int64(amount)}}
+	r := &receipt{Kind: "hold", From: c.From, To: c.To, Memo: c.Memo, Details: c.sent(), terms: terms{Held: int64(amount)}}
 	if err := c.setKey(env, r); err != nil {
 		return err
 	}
 	var answer *api.Answer
 	home, err := env.home(ctx, c.From)
 	if err == nil {
-		answer, err = home.PlaceHold(ctx, &api.PlaceHoldRequest{ExpiresAfter: durationpb.New(wait), Payment: &api.Payment{
+		answer, err = home.PlaceHold(ctx, &api.PlaceHoldRequest{ExpiresAfter: durationpb.New(wait), Payment: c.addTo(&api.Payment{
 			Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Held, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate,
-		}})
+		})})
 	}
 	if err := r.take(env, answer, err); err != nil {
 		return err
@@ -158,11 +161,12 @@ type captureCommand struct {
 	ID     string  `arg:"" help:"The hold's id."`
 	Amount *string `arg:"" optional:"" help:"All of the hold by default."`
 	Memo   string  `type:"text" placeholder:"M" help:"The payment's memo, in place of the hold's."`
+	detailsFlags
 	sequelFlags
 }
 
 func (*captureCommand) Help() string {
-	return `Prints the id of the payment, which is the one to refund.
+	return `Prints the id of the payment, which is the one to refund. The payment has the hold's details, unless any of the three flags is given.
 
 Example:
 
@@ -171,11 +175,14 @@ Example:
 
 func (c *captureCommand) Run(ctx context.Context, env *Env) error {
 	amount, err := optionalAmount(c.Amount)
-	if err = cmp.Or(err, checkText("--memo", c.Memo)); err != nil {
+	if err = cmp.Or(err, checkText("--memo", c.Memo), c.checkDetails()); err != nil {
 		return err
 	}
 	r, err := c.send(ctx, env, func() (*client.Client, error) { return env.makerOf(ctx, c.ID) }, func(home *client.Client, key string) (*api.Answer, error) {
-		return home.CaptureHold(ctx, &api.CaptureHoldRequest{Key: key, Id: c.ID, AmountMinor: amount, Memo: c.Memo, AllowDuplicate: c.AllowDuplicate})
+		return home.CaptureHold(ctx, &api.CaptureHoldRequest{
+			Key: key, Id: c.ID, AmountMinor: amount, Memo: c.Memo, AllowDuplicate: c.AllowDuplicate,
+			Uetr: c.UETR, EndToEndId: c.EndToEndID, Remittance: c.Remittance,
+		})
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 type holdListCommand struct {
@@ -28,6 +29,7 @@ type openHold struct {
 	To   string `json:"to"`
 	Memo string `json:"memo"`
 	terms
+	export.Details
 }
 
 type holdList struct {
@@ -47,7 +49,7 @@ func (c *holdListCommand) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		for _, e := range page.Holds {
-			holds = append(holds, openHold{e.Id, e.From, e.To, e.Memo, termsOf(e)})
+			holds = append(holds, openHold{e.Id, e.From, e.To, e.Memo, termsOf(e), export.DetailsOf(e)})
 		}
 		request.Page = page.NextPage
 	}
@@ -59,7 +61,7 @@ func (c *holdListCommand) Run(ctx context.Context, env *Env) error {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "EXPIRES\tID\tHELD\tFROM\tFOR\tMEMO")
 		for _, h := range holds {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", words.Time(h.ExpiresAt), h.ID, words.Amount(h.Held), h.From, h.To, words.Printable(h.Memo))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", words.Time(h.ExpiresAt), h.ID, words.Amount(h.Held), h.From, h.To, memoColumn(h.Memo, h.Details))
 		}
 		_ = table.Flush()
 	})

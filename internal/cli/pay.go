@@ -21,6 +21,7 @@ type payCommand struct {
 	Memo      string  `type:"text" placeholder:"M" help:"Up to 140 characters, which the payee sees."`
 	PayeeName string  `placeholder:"N" help:"Refuse the payment unless the payee's account has this name."`
 	ReleaseAt *string `placeholder:"TIME" help:"Debit the payer now, and let the payee spend it only from this time, even in a blackout. A time is UTC unless it has an offset, and +3d counts from acceptance. With --file, it dates every row."`
+	detailsFlags
 	duplicateFlag
 	waitFlags
 
@@ -35,6 +36,7 @@ With --file, the whole sheet is checked before anything is paid. Keys come from 
 Examples:
 
 	meridian pay earth-1:1 mars:42 12.50 --memo "Seed potatoes" --key order-1041
+	meridian pay earth-1:1 mars:42 310.00 --end-to-end-id inv-1041 --remittance "Seed potatoes, March"
 	meridian pay earth-1:1 mars:42 12.50 --wait spendable --timeout 2m
 	meridian pay earth-1:1 mars:42 2400.00 --release-at +3d --key wages-42-march
 	meridian pay --file march.xlsx --run payroll-2027-03 --dry-run
@@ -54,6 +56,8 @@ func (c *payCommand) Run(ctx context.Context, env *Env) (err error) {
 		return c.payOne(ctx, env, release)
 	case c.From != "" || c.Key != nil || c.Memo != "" || c.PayeeName != "" || c.Wait != "":
 		return usagef("FROM, TO, AMOUNT, --key, --memo, --payee-name and --wait are for one payment, and can't go with a sheet's flags")
+	case c.detailsFlags != detailsFlags{}:
+		return usagef("--uetr, --end-to-end-id and --remittance are for one payment; a sheet has columns of those names")
 	}
 	return c.Sheet.pay(ctx, env, c.AllowDuplicate, release)
 }
@@ -63,10 +67,10 @@ func (c *payCommand) payOne(ctx context.Context, env *Env, release ledger.Releas
 		return usagef("give FROM, TO and AMOUNT, as in `meridian pay earth-1:1 mars:42 12.50`, or a sheet with --file and --run")
 	}
 	amount, err := positiveAmount(c.Amount)
-	if err = cmp.Or(err, checkText("--memo", c.Memo), checkText("--payee-name", c.PayeeName), c.check()); err != nil {
+	if err = cmp.Or(err, checkText("--memo", c.Memo), checkText("--payee-name", c.PayeeName), c.checkDetails(), c.check()); err != nil {
 		return err
 	}
-	r := &receipt{From: c.From, To: c.To, Amount: int64(amount), Memo: c.Memo}
+	r := &receipt{From: c.From, To: c.To, Amount: int64(amount), Memo: c.Memo, Details: c.sent()}
 	if err := c.setKey(env, r); err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (c *payCommand) send(ctx context.Context, env *Env, r *receipt, release led
 	if err != nil {
 		return nil, err
 	}
-	payment := &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate}
+	payment := c.addTo(&api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate})
 	if release == 0 {
 		return home.Pay(ctx, payment)
 	}

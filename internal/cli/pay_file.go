@@ -26,7 +26,7 @@ import (
 )
 
 type sheetFlags struct {
-	File              string       `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name and release_at. Or an ISO 20022 file, pain.001. - is standard input."`
+	File              string       `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo, payee_name, release_at, uetr, end_to_end_id and remittance. Or an ISO 20022 file, pain.001. - is standard input."`
 	Worksheet         string       `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
 	Currency          currencyCode `placeholder:"CODE" help:"Go on only if this is the network's currency. A file that names another is refused in any case."`
 	DebitNow          bool         `help:"Go on although a pain.001 file has an execution date that is still ahead. The payer is debited now, and the payee can spend from that date."`

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 type paymentCommand struct {
@@ -68,6 +69,7 @@ type paymentReport struct {
 	SpendableBy time.Time    `json:"spendable_by,omitzero"`
 	Blackouts   []planReport `json:"planned_blackouts,omitempty"`
 	terms
+	export.Details
 	// HoldState and EndedBy are known at a hold's home, and at its payee's once it has ended. Refunded is known at a payment's payee's.
 	HoldState string `json:"hold_state,omitempty"`
 	EndedBy   string `json:"ended_by,omitempty"`
@@ -103,7 +105,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		ReleaseAt: optionalTime(e.GetReleaseAt()), Unreleased: e.GetUnreleased(),
-		terms: termsOf(e), HoldState: p.HoldState, EndedBy: p.EndedBy, Refunded: p.GetRefundedMinor(),
+		terms: termsOf(e), Details: export.DetailsOf(e), HoldState: p.HoldState, EndedBy: p.EndedBy, Refunded: p.GetRefundedMinor(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee, SpendableBy: optionalTime(e.GetSpendableBy()),
@@ -153,6 +155,7 @@ func (r *paymentReport) write(w io.Writer) {
 	if !r.ReleaseAt.IsZero() {
 		fmt.Fprintf(rows, "Release at\t%s\n", spendableText(r.ReleaseAt))
 	}
+	writeDetails(rows, r.Details)
 	r.writeTerms(rows)
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)

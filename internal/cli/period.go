@@ -38,6 +38,8 @@ func (p *point) AfterApply(k *kong.Kong, at *kong.Path) error {
 	return nil
 }
 
+func (p point) isPosition() bool { return p.bound != nil && p.bound.GetTime() == nil }
+
 func (p point) exactTime() string { return p.bound.GetTime().AsTime().Format(time.RFC3339Nano) }
 
 type periodFlags struct {

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 // receipt is the result of a request that has a key. `verify --receipts` reads it.
@@ -40,6 +41,7 @@ type receipt struct {
 	ReleaseAt   time.Time    `json:"release_at,omitzero"`
 	Kind        string       `json:"kind,omitempty"`
 	terms
+	export.Details
 	ForwardTo string `json:"forward_to,omitempty"`
 	State     string `json:"state,omitempty"`
 	// Vault says whether the outpost's vault has a freeze.

@@ -12,6 +12,7 @@ type refundCommand struct {
 	Payment string  `arg:"" help:"The payment's id, such as earth-1-21001."`
 	Amount  *string `arg:"" optional:"" help:"By default, all that has not been refunded yet."`
 	Memo    string  `type:"text" placeholder:"M" help:"The refund's memo, in place of the payment's."`
+	detailsFlags
 	sequelFlags
 	timeoutFlag
 }
@@ -27,11 +28,14 @@ Examples:
 
 func (c *refundCommand) Run(ctx context.Context, env *Env) error {
 	amount, err := optionalAmount(c.Amount)
-	if err = cmp.Or(err, checkText("--memo", c.Memo)); err != nil {
+	if err = cmp.Or(err, checkText("--memo", c.Memo), c.checkDetails()); err != nil {
 		return err
 	}
 	r, err := c.send(ctx, env, func() (*client.Client, error) { return c.payeesHome(ctx, env) }, func(home *client.Client, key string) (*api.Answer, error) {
-		return home.Refund(ctx, &api.RefundRequest{Key: key, Id: c.Payment, AmountMinor: amount, Memo: c.Memo, AllowDuplicate: c.AllowDuplicate})
+		return home.Refund(ctx, &api.RefundRequest{
+			Key: key, Id: c.Payment, AmountMinor: amount, Memo: c.Memo, AllowDuplicate: c.AllowDuplicate,
+			Uetr: c.UETR, EndToEndId: c.EndToEndID, Remittance: c.Remittance,
+		})
 	})
 	if err != nil {
 		return err

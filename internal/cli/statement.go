@@ -24,20 +24,22 @@ import (
 const statementPage = 50
 
 type statementCommand struct {
-	Account     string `arg:"" optional:"" help:"Such as mars:42."`
-	AllAccounts bool   `help:"In place of one account, take every account of the outpost that the token may read."`
-	ByAccount   bool   `help:"With --all-accounts and --format csv, print one statement after another, as the table does."`
+	Account     string  `arg:"" optional:"" help:"Such as mars:42."`
+	AllAccounts bool    `help:"In place of one account, take every account of the outpost that the token may read."`
+	ByAccount   bool    `help:"With --all-accounts and --format csv, print one statement after another, as the table does."`
+	Find        *string `type:"text" placeholder:"TEXT" help:"List only the payments that have this UETR or end-to-end id."`
 	periodFlags
 	byFlag
-	Follow     bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
-	CursorFile *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
-	Format     string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
-	Currency   currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
-	Limit      *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
-	All        bool         `help:"Print every page."`
-	Page       string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
-	At         string       `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
-	Unreleased bool         `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
+	Follow      bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
+	CursorFile  *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
+	LateDetails bool         `help:"With --follow, give a credit again in the state late_details once its pending details have come. The table always does."`
+	Format      string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
+	Currency    currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
+	Limit       *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
+	All         bool         `help:"Print every page."`
+	Page        string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
+	At          string       `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
+	Unreleased  bool         `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
 	timeoutFlag
 }
 
@@ -52,6 +54,7 @@ Examples:
 
 	meridian statement mars:42
 	meridian statement mars:42 --since 2027-03-01 --until 2027-04-01 --format csv > march.csv
+	meridian statement mars:42 --find inv-1041
 	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token
 	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-04-01 --format csv --by-account > march.csv
 	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-03-02 --format camt053 > day.xml
@@ -76,6 +79,9 @@ type statementSummary struct {
 	Unlisted string `json:"advised_unlisted_minor,omitempty"`
 	// UnreleasedLeftOut counts the dated credits that only --unreleased lists.
 	UnreleasedLeftOut uint32 `json:"unreleased_left_out,omitempty"`
+	// DetailsPending counts the listed entries whose details are on their way. DetailsAwaited names the outposts whose details a search may lack.
+	DetailsPending uint32   `json:"details_pending,omitempty"`
+	DetailsAwaited []string `json:"details_awaited,omitempty"`
 }
 
 func (c *statementCommand) checkFlags() error {
@@ -90,15 +96,17 @@ func (c *statementCommand) checkFlags() error {
 		return usagef("--follow has no end and no pages, so it can't go with --until, --page, --limit or --all")
 	case c.CursorFile != nil && !c.Follow:
 		return usagef("--cursor-file needs --follow")
+	case c.LateDetails && !c.Follow:
+		return usagef("--late-details needs --follow")
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
-	return cmp.Or(c.checkCamt(), c.check())
+	return cmp.Or(c.checkFind(), c.checkCamt(), c.check())
 }
 
 // encoder says which columns the rows have.
 func (c *statementCommand) encoder(ctx context.Context, env *Env) (e export.Encoder, err error) {
-	e = export.Encoder{ByID: c.AllAccounts, Keys: c.AllAccounts, Balances: !c.Follow && (c.AllAccounts || c.Since.bound != nil || c.Until.bound != nil)}
+	e = export.Encoder{ByID: c.AllAccounts, Keys: c.AllAccounts && c.Find == nil, Balances: !c.Follow && c.Find == nil && (c.AllAccounts || c.Since.bound != nil || c.Until.bound != nil)}
 	if c.AllAccounts {
 		e.Network, err = env.Network(ctx)
 	} else {
@@ -133,7 +141,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		return c.printCamt(ctx, env, outpost, out, summary)
 	}
 	list := c.list
-	if c.AllAccounts {
+	if c.Find != nil {
+		list = c.find
+	} else if c.AllAccounts {
 		list = c.listAll
 	}
 	if err = list(ctx, env, outpost, out, summary); !out.text {
@@ -146,6 +156,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	}
 	if err == nil && out.encoder.Format != export.JSONList {
 		fmt.Fprint(env.Stderr, summary.ahead())
+	}
+	if err == nil {
+		fmt.Fprint(env.Stderr, summary.detailsCaveat())
 	}
 	if err == nil && summary.UnreleasedLeftOut > 0 {
 		fmt.Fprintf(env.Stderr, "Dated payments that wait for their release are left out: %d. Add --unreleased to list them.\n", summary.UnreleasedLeftOut)
@@ -186,6 +199,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 			return err
 		}
 		summary.UnreleasedLeftOut += page.UnreleasedLeftOut
+		summary.DetailsPending += page.DetailsPending
 		request.Page, summary.NextPage, summary.FinalPosition = page.NextPage, page.NextPage, page.FinalPosition
 		if page.NextPage == "" || out.rows >= limit {
 			return nil
@@ -220,6 +234,17 @@ func (s *statementSummary) ahead() string {
 	return fmt.Sprintf("%s from other outposts has cleared ahead, and some of its entries may be still to arrive.\n", words.Sum(s.Advised))
 }
 
+// detailsCaveat says which details are still on their way, or is "".
+func (s *statementSummary) detailsCaveat() string {
+	switch {
+	case s.DetailsPending > 0:
+		return fmt.Sprintf("Entries whose details are still on their way: %d. Ask again later for those.\n", s.DetailsPending)
+	case s.DetailsAwaited != nil:
+		return fmt.Sprintf("This may be incomplete: details are still on their way from %s.\n", strings.Join(s.DetailsAwaited, ", "))
+	}
+	return ""
+}
+
 // noteCoverage takes in what the first page says of the whole period.
 func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, coverage *api.Coverage) {
 	summary.coverageReport = c.coverageReport(coverage)
@@ -238,6 +263,7 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 
 func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
 	request := &api.AccountFeedRequest{Account: c.Account, AllAccounts: c.AllAccounts, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
+	request.LateDetails = c.LateDetails || out.text
 	if c.CursorFile != nil {
 		var err error
 		if request.Cursor, err = c.readCursor(); err != nil {
@@ -249,7 +275,10 @@ func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client
 	}
 	for page, err := range outpost.FollowAccount(ctx, request) {
 		if err == nil {
-			err = out.write(page.Entries, page.TakenBack...)
+			for _, e := range page.LateDetails {
+				e.State = export.LateDetails
+			}
+			err = out.write(append(page.Entries, page.LateDetails...), page.TakenBack...)
 		}
 		if err == nil && c.CursorFile != nil {
 			err = c.saveCursor(env.Stdout, page.Cursor)
@@ -349,6 +378,9 @@ func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) 
 }
 
 func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row, change entry.Amount) []byte {
+	if e.State == export.LateDetails { // with no amount, so that nobody takes it for a second payment
+		return fmt.Appendf(b, "Details of %s above: %s\n", e.Id, memoColumn("", row.Details))
+	}
 	what := e.Kind
 	if row.Kind == entry.Payment {
 		if what = "to " + e.To; change > 0 {
@@ -378,7 +410,7 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row, ch
 	if e.Unreleased && change >= 0 {
 		state = "dated"
 	}
-	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, w.amounts(amount, balance), what, spendable, aside(e)+words.Printable(e.Memo))
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, state, w.amounts(amount, balance), what, spendable, aside(e)+memoColumn(e.Memo, row.Details))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
 }
 

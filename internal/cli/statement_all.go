@@ -48,6 +48,7 @@ func (a *allAccounts) read(ctx context.Context, bar *progress, take func(*api.Bo
 			s.Opening, s.Closing, s.FinalPosition = new(int64), new(int64), page.FinalPosition
 			a.noteCoverage(a.env, s, page.Coverage)
 		}
+		s.DetailsPending += page.DetailsPending
 		for _, account := range page.Accounts {
 			*s.Opening, *s.Closing, a.accounts = *s.Opening+account.OpeningMinor, *s.Closing+account.ClosingMinor, a.accounts+1
 		}

@@ -15,14 +15,13 @@ import (
 const formatCamt = "camt053"
 
 func (c *statementCommand) checkCamt() error {
-	byPosition := func(p point) bool { return p.bound != nil && p.bound.GetTime() == nil }
 	switch {
 	case c.Format != formatCamt && c.Currency != "":
 		return usagef("--currency needs --format camt053")
 	case c.Format != formatCamt:
 	case c.Follow || c.Page != "" || c.Limit != nil:
 		return usagef("camt053 has whole statements, so it can't go with --follow, --page or --limit")
-	case byPosition(c.Since) || byPosition(c.Until) || c.By == "stamp":
+	case c.Since.isPosition() || c.Until.isPosition() || c.By == "stamp":
 		return usagef("camt053 dates its balances, so give --since and --until as times, and leave out --by")
 	}
 	return nil
@@ -61,7 +60,7 @@ func (c *statementCommand) printCamt(ctx context.Context, env *Env, outpost *cli
 	if a.bar.clear(); !options.Final {
 		fmt.Fprintln(env.Stderr, "The closing balance is an expected one (XPCD). A booked one (CLBD) needs an --until that is final.")
 	}
-	fmt.Fprint(env.Stderr, summary.caveat(summary.At))
+	fmt.Fprint(env.Stderr, summary.detailsCaveat(), summary.caveat(summary.At))
 	return nil
 }
 
@@ -70,7 +69,7 @@ func (a *allAccounts) camtOptions(ctx context.Context) (camt.Options, error) {
 	n, now := a.out.encoder.Network, status.GetClock().AsTime()
 	o := camt.Options{
 		Network: n.ID, Currency: cmp.Or(string(a.Currency), n.Currency.Code()), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
-		Final: a.summary.PeriodFinal != nil && *a.summary.PeriodFinal, Screen: isTerminal(a.env.Stdout),
+		Final: a.summary.PeriodFinal != nil && *a.summary.PeriodFinal, DetailsPending: a.summary.DetailsPending > 0, Screen: isTerminal(a.env.Stdout),
 	}
 	if a.Since.bound != nil {
 		o.Since = a.Since.bound.GetTime().AsTime()
@@ -110,6 +109,7 @@ func (a *allAccounts) gatherOne(ctx context.Context, statements *books.Statement
 		if err := statements.Add(&api.Books{Entries: page.Entries}, home); err != nil {
 			return err
 		}
+		a.summary.DetailsPending += page.DetailsPending
 		request.Page, rows = page.NextPage, rows+int64(len(page.Entries))
 		bar.show("Entries so far:", rows, 0)
 	}

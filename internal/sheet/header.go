@@ -89,6 +89,15 @@ func (s *headerSearch) result() (header, error) {
 	return s.header, nil
 }
 
+// leaveOut keeps the ignorable columns that have these headings from being read.
+func (h *header) leaveOut(headings []string) {
+	for _, heading := range headings {
+		if column := slices.Index(h.columns, h.heading(heading)); slices.Contains(h.ignorable, column) {
+			h.places[column] = -1
+		}
+	}
+}
+
 // ignored names the columns that the layout has no use for.
 func (h *header) ignored() (names []string) {
 	for i, name := range h.names {

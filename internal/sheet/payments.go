@@ -20,6 +20,7 @@ type Payment struct {
 	From, To            entry.Account
 	Amount              entry.Amount
 	Memo, PayeeName     string
+	Details             *entry.Details // nil for none
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
 	// KeyMaker says whether a run made that key, for the attempt OriginalAttempt at one of its rows.
@@ -35,12 +36,13 @@ type Payment struct {
 }
 
 var paymentLayout = layout{
-	columns: []string{"reference", "from", "to", "amount", "memo", "payee_name", "original_key", "release_at"}, required: 4,
-	accounts: []int{1, 2}, account: 2, amount: 3, name: 5, text: []int{4, 5}, checked: []int{1, 2, 5},
+	columns: []string{"reference", "from", "to", "amount", "memo", "payee_name", "original_key", "release_at", "uetr", "end_to_end_id", "remittance"}, required: 4,
+	accounts: []int{1, 2}, account: 2, amount: 3, name: 5, text: []int{4, 5, 10}, checked: []int{1, 2, 5}, ignorable: []int{8, 9, 10},
 }
 
 // Payments reads a sheet with the columns reference, from, to and amount, and perhaps
-// memo, payee_name, original_key and release_at. Its notes say how any other columns and rows were taken. It also reads a pain.001 file.
+// memo, payee_name, original_key, release_at, uetr, end_to_end_id and remittance.
+// Its notes say how any other columns and rows were taken. It also reads a pain.001 file.
 func Payments(source io.Reader, n *network.Network, o Options) (payments []Payment, notes []string, err error) {
 	buffered := bufio.NewReader(source)
 	if start, err := buffered.Peek(buffered.Size()); err != nil && !errors.Is(err, io.EOF) {
@@ -97,13 +99,12 @@ func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]P
 }
 
 func readPayment(n *network.Network, cells []string) (Payment, error) {
-	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
+	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), PayeeName: cells[5]}
 	var badFrom, badTo, badAmount, badKey, badRelease error
-	if badKey = p.readKey(cells[6]); p.OriginalKey != "" {
-		p.Memo, badKey = originalMemo(p.Memo)
-	} else {
-		p.Memo = keylessMemo(p.Reference, p.Memo)
+	if badKey = p.readKey(cells[6]); badKey == nil {
+		p.Memo, badKey = p.readText(cells[4])
 	}
+	badDetails := p.readDetails(cells[8], cells[9], cells[10])
 	if cells[7] != "" {
 		p.Release, badRelease = ParseRelease(cells[7])
 	}
@@ -112,5 +113,5 @@ func readPayment(n *network.Network, cells []string) (Payment, error) {
 	if p.Amount, badAmount = ParseAmount(cells[3]); badAmount == nil && p.Amount == 0 {
 		badAmount = errors.New("the amount is zero; correct it, or delete the row")
 	}
-	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, badKey, badRelease, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
+	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, badKey, badRelease, badDetails, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
 }

@@ -39,13 +39,15 @@ const (
 	keptDigits = 15
 )
 
+var shortened = regexp.MustCompile(`^\d+([.,]\d+)?[Ee][+-]\d+$|^\d[.,]\d+[Ee]\d+$`)
+
 // A spreadsheet rewrites what it takes for a number or a date, and the rewritten
 // reference would have a new key. All of these start with a digit or a sign.
 var manglings = []struct {
 	pattern *regexp.Regexp
 	what    string
 }{
-	{regexp.MustCompile(`^\d+([.,]\d+)?[Ee][+-]\d+$|^\d[.,]\d+[Ee]\d+$`), "a number that a spreadsheet has shortened"},
+	{shortened, "a number that a spreadsheet has shortened"},
 	{regexp.MustCompile(`^\d+[.,]\d+$|^\d{1,3}([,. \x{a0}\x{202f}]\d{3})+([.,]\d+)?$`), "a number that a spreadsheet may have reformatted"},
 	{regexp.MustCompile(`^\d{1,4}/\d\d?/\d{1,4}\b|^\d\d?\.\d\d?\.\d{4}$|^\d\d?:\d\d:\d\d`), aDate},
 	// Short dates with other separators. Of the ISO forms only the full one, 2027-03-01, is never rewritten as another.

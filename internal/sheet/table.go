@@ -32,6 +32,8 @@ type layout struct {
 	name     int   // of the account's holder
 	text     []int // the columns of free text
 	checked  []int // the columns in which another column's cell would be noticed
+	// ignorable has the columns that the clerk may keep from being read. Their cells go to the payee, and a sheet may have such a heading for its own use.
+	ignorable []int
 }
 
 func (l layout) isText(column int) bool { return slices.Contains(l.text, column) }
@@ -86,6 +88,7 @@ func openTable(source io.Reader, l layout, currency network.Currency, o Options)
 	if t.worksheet != "" {
 		notes = append(notes, t.worksheetNote())
 	}
+	t.leaveOut(o.Ignore)
 	heading, err := t.findPayeeNames(t.name)
 	if err != nil {
 		return nil, nil, err

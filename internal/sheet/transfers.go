@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet/pain"
@@ -51,7 +52,9 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 }
 
 func transferRow(n *network.Network, t pain.Transfer, now *clocks) (Payment, error) {
-	p := Payment{Row: t.Line, Reference: t.Reference, Identity: Identity(t.Reference), Amount: t.Amount, Memo: t.Memo, PayeeName: t.PayeeName}
+	p := Payment{Row: t.Line, Reference: t.Reference, Identity: Identity(t.Reference), Amount: t.Amount, PayeeName: t.PayeeName}
+	uetr, badUETR := entry.ParseUETR(t.UETR)
+	p.Details = entry.Details{UETR: uetr, EndToEndID: t.EndToEndID, Remittance: t.Remittance}.OrNil()
 	var badFrom, badTo error
 	p.From, badFrom = account(n, "DbtrAcct", t.From)
 	p.To, badTo = account(n, "CdtrAcct", t.To)
@@ -60,5 +63,5 @@ func transferRow(n *network.Network, t pain.Transfer, now *clocks) (Payment, err
 	} else {
 		p.PastRelease = releaseAt(t.Execution)
 	}
-	return p, cmp.Or(badFrom, badTo, checkLength("RmtInf", p.Memo), checkLength("Cdtr/Nm", p.PayeeName))
+	return p, cmp.Or(badFrom, badTo, badUETR, checkLength("RmtInf", t.Remittance), p.Details.Check(), checkLength("Cdtr/Nm", p.PayeeName))
 }

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,8 +32,10 @@ func painFile(t *testing.T, edits ...string) string {
 func TestEveryFormOfPain001GivesTheSamePayments(t *testing.T) {
 	const iso, date = "urn:iso:std:iso:20022:tech:xsd:pain.001.001.09", "<Dt>1999-01-01</Dt>"
 	past, payer := releaseAt(time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC)), entry.NewAccount(3, 1)
+	uetr, _ := entry.ParseUETR("8a562c67-ca16-48ba-b074-65581be6f011")
+	first := entry.Details{UETR: uetr, EndToEndID: "inv-1041", Remittance: "Café & bread"}
 	want := []Payment{
-		{Reference: "inv-1041", Identity: "inv-1041", From: payer, To: entry.NewAccount(3, 2), Amount: 12_50, Memo: "Café & bread", PayeeName: "Holder 2", PastRelease: past},
+		{Reference: "inv-1041", Identity: "inv-1041", From: payer, To: entry.NewAccount(3, 2), Amount: 12_50, Details: &first, PayeeName: "Holder 2", PastRelease: past},
 		{Reference: "inv-1042", Identity: "inv-1042", From: payer, To: entry.NewAccount(3, 3), Amount: 8_00, PastRelease: past},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(painFile(t, "UTF-8", "UTF-16"))
@@ -69,7 +72,10 @@ func TestEveryFormOfPain001GivesTheSamePayments(t *testing.T) {
 		for i := range got {
 			got[i].Row = 0
 		}
-		if err != nil || !slices.Equal(got, want) {
+		if want[1].Details = (&entry.Details{EndToEndID: "inv-1042"}); name == "an InstrId" { // which stays private
+			want[1].Details = nil
+		}
+		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
@@ -100,6 +106,7 @@ func TestABadPain001GetsItsLineAndCause(t *testing.T) {
 		{"inv-1042", strings.Repeat("é", 36), "line 26: payment 2: PmtId/EndToEndId has 36 characters"},
 		{"inv-1042", "INV-1041", `line 25: the reference "INV-1041" is also in line 18`},
 		{"<Othr><Id>mars:1</Id></Othr>", "<IBAN>XX00123</IBAN>", "line 16: DbtrAcct is an IBAN"},
+		{"-48ba-", "-18ba-", "line 18: payment 1: a UETR is a UUID of version 4"},
 		{"mars:3", "venus:3", "line 25: payment 2: CdtrAcct:"},
 		{"bread", strings.Repeat("x", 140), "line 18: payment 1: RmtInf has 147 characters"},
 		{"bread", "<b>bread</b>", "line 23: a text has the element b"},

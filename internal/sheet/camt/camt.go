@@ -29,6 +29,8 @@ type Options struct {
 	Since, Until, Created time.Time
 	// Final says that the period can't change.
 	Final bool
+	// DetailsPending says that some entry's details are still on their way.
+	DetailsPending bool
 	// Screen spells out the characters that could steer a terminal.
 	Screen bool
 }
@@ -101,10 +103,13 @@ func (w *Writer) begin() error {
 func (w *Writer) beginStatement(a *api.Books_Account) error {
 	// The standard's periods include their ends, and times of acceptance are whole milliseconds.
 	last, closing := w.Until.Add(-time.Nanosecond), "CLBD"
-	// Importers know a statement again by its id, so a final one keeps it.
+	// Importers know a statement again by its id, so one that can no longer change keeps it.
 	name := fmt.Appendln(nil, w.Network, a.Account, dateTime(w.Since), dateTime(w.Until), a.OpeningMinor, a.ClosingMinor)
 	if !w.Final {
-		closing, name = "XPCD", append(name, dateTime(w.Created)...)
+		closing = "XPCD"
+	}
+	if !w.Final || w.DetailsPending {
+		name = append(name, dateTime(w.Created)...)
 	}
 	id := sha256.Sum256(name)
 	return cmp.Or(

@@ -1,6 +1,7 @@
 package camt
 
 import (
+	"cmp"
 	"encoding/xml"
 	"strings"
 	"testing"
@@ -47,6 +48,10 @@ func TestEntriesFitTheStandardAndLoseNothing(t *testing.T) {
 		"<AddtlNtryInf>" + long + "-1234<":                                         {Id: long + "-1234"},
 		"<RltdPties><CdtrAcct><Id><Othr><Id>42</Id><Issr>" + long + "<":            {To: long + ":42"},
 		"<Ustrd>&lt;/Ustrd&gt;&amp;\ufffd火<":                                       {Memo: "</Ustrd>&\x1b火"},
+		"<Refs><EndToEndId>a&lt;b</EndToEndId><UETR>u</UETR></Refs>":               {Key: "k", Details: api.DetailsPresent, EndToEndId: "a<b", Uetr: "u"},
+		"<Ustrd>text</Ustrd><Ustrd>memo</Ustrd>":                                   {Memo: "memo", Details: api.DetailsPresent, Remittance: "text"},
+		"<TxDtls><Amt":                                                             {Key: "k", Details: api.DetailsLost},
+		"<AddtlNtryInf>details:pending<":                                           {Details: api.DetailsPending},
 		"<RtrInf><AddtlInf>mars-6<":                                                {RefundOf: "mars-6"},
 	} {
 		e.Kind = "payment"
@@ -88,5 +93,20 @@ func TestOnlyAFinalPeriodHasABookedClosingBalance(t *testing.T) {
 		if !strings.Contains(got, code+closing) || !strings.Contains(got, "0.05</Amt><CdtDbtInd>DBIT") || strings.Contains(got, "<Ntry>") {
 			t.Errorf("final %v:\n%s", final, got)
 		}
+	}
+}
+
+func TestAStatementKeepsItsIDOnlyOnceItsDetailsHaveCome(t *testing.T) {
+	id := func(pending bool, created time.Time) string {
+		var out strings.Builder
+		w := NewWriter(&out, Options{Since: day, Until: day.AddDate(0, 0, 1), Created: created, Final: true, DetailsPending: pending})
+		if err := cmp.Or(w.Write(&books.Line{Account: &api.Books_Account{Account: "mars:1"}}), w.Write(&books.Line{Closing: true}), w.Close()); err != nil {
+			t.Fatal(err)
+		}
+		_, rest, _ := strings.Cut(out.String(), "<Id>")
+		return rest[:32]
+	}
+	if later := day.Add(time.Hour); id(false, day) != id(false, later) || id(true, day) == id(false, later) {
+		t.Error("an importer would take one statement twice, or pass over the one that has the details")
 	}
 }

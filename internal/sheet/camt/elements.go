@@ -47,7 +47,7 @@ type reportEntry struct {
 	ID      string          `xml:"AcctSvcrRef,omitempty"`
 	Code    transactionCode `xml:"BkTxCd"`
 	Details transaction     `xml:"NtryDtls>TxDtls"`
-	LongID  string          `xml:"AddtlNtryInf,omitempty"`
+	Note    string          `xml:"AddtlNtryInf,omitempty"`
 }
 
 type transactionCode struct {
@@ -58,11 +58,16 @@ type transactionCode struct {
 }
 
 type transaction struct {
-	EndToEndID string `xml:"Refs>EndToEndId"`
+	EndToEndID *string `xml:"Refs>EndToEndId"`
+	UETR       *string `xml:"Refs>UETR"`
 	signedAmount
 	From     *otherID `xml:"RltdPties>DbtrAcct>Id>Othr"`
 	To       *otherID `xml:"RltdPties>CdtrAcct>Id>Othr"`
-	Memo     *string  `xml:"RmtInf>Ustrd"`
+	Texts    *texts   `xml:"RmtInf"`
 	RefundOf *string  `xml:"RtrInf>AddtlInf"`
 	Key      string   `xml:"AddtlTxInf,omitempty"`
+}
+
+type texts struct {
+	Unstructured []string `xml:"Ustrd"`
 }

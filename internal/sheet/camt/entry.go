@@ -17,13 +17,16 @@ func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
 	sum := w.signed(change)
 	r := &reportEntry{
 		signedAmount: sum, Status: "PDNG", Booked: dateTime(e.AcceptedAt.AsTime()), ID: e.Id, Code: codeOf(e, change),
-		Details: transaction{endToEndID(e.Key), sum, accountID(e.From), accountID(e.To), w.text(e.Memo), w.text(e.RefundOf), e.Key},
+		Details: transaction{w.text(endToEndID(e)), w.text(e.Uetr), sum, accountID(e.From), accountID(e.To), w.texts(e), w.text(e.RefundOf), e.Key},
 	}
 	if e.State == api.StateFinal {
 		r.Status = "BOOK"
 	}
 	if len(e.Id) > maxID {
-		r.ID, r.LongID = "", e.Id
+		r.ID, r.Note = "", e.Id
+	}
+	if e.LacksDetails() {
+		r.Note = strings.TrimSpace(r.Note + " details:" + e.Details)
 	}
 	if at := valueDate(e, change); at != nil {
 		r.Value = new(dateTime(at.AsTime()))
@@ -66,8 +69,27 @@ func codeOf(e *api.Entry, change int64) transactionCode {
 	return transactionCode{"PMNT", credit, subFamily, e.Kind}
 }
 
-// endToEndID is the key if that fits, as a UUID does without its hyphens.
-func endToEndID(key string) string {
+// texts has the remittance text, and then the memo.
+func (w *Writer) texts(e *api.Entry) *texts {
+	var all []string
+	for _, text := range []*string{w.text(e.Remittance), w.text(e.Memo)} {
+		if text != nil {
+			all = append(all, *text)
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	return &texts{all}
+}
+
+// endToEndID is the payer's own, or else the key if that fits, as a UUID does without its hyphens.
+// It is left out while the payment's details are missing, since NOTPROVIDED would be untrue.
+func endToEndID(e *api.Entry) string {
+	if e.EndToEndId != "" || e.LacksDetails() {
+		return e.EndToEndId
+	}
+	key := e.Key
 	if len(key) > maxID && uuid.Validate(key) == nil {
 		key = strings.ReplaceAll(key, "-", "")
 	}

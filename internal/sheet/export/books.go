@@ -9,7 +9,7 @@ import (
 )
 
 // LineHeader is the header of the CSV that AppendLine writes.
-const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key,refund_of,release_at,date_in_doubt\n"
+const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key" + lastColumns
 
 // AppendLine appends a line of one of many statements as CSV. r is the line's entry, if it has one.
 func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
@@ -19,7 +19,7 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 		if line.Closing {
 			kind = ",closing_balance,,"
 		}
-		return append(words.AppendAmount(append(b, kind...), line.Balance), ",,,,,,,,,,\n"...)
+		return append(words.AppendAmount(append(b, kind...), line.Balance), ",,,,,,,,,,,,,,\n"...)
 	}
 	b = append(append(append(b, ','), line.Entry.Kind...), ',')
 	b = append(words.AppendAmount(b, line.Change), ',')

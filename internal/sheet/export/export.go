@@ -27,10 +27,15 @@ type Row struct {
 	// Balance is that after the entry in one account's statement, and the other two are in that of many accounts.
 	Balance, FromBalance, ToBalance *entry.Amount
 	Key                             string
+	// Details is set in statements and feeds, and never in the history.
+	Details Details
 }
 
 // TakenBack is the state and kind of a feed's row that is no entry, and stands for an api.TakenBack.
 const TakenBack = "taken_back"
+
+// LateDetails is the state of a feed's row that repeats an earlier one, to give the details that were pending then.
+const LateDetails = "late_details"
 
 func (r *Row) kind() string {
 	if r.State == TakenBack {
@@ -48,6 +53,7 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 	if row.Balance, row.Key = (*entry.Amount)(e.BalanceMinor), e.Key; e.SpendableBy != nil {
 		row.SpendableBy = entry.TimeOf(e.SpendableBy.AsTime())
 	}
+	row.Details = DetailsOf(e)
 	for row.Kind.Valid() && row.Kind.String() != e.Kind {
 		row.Kind++
 	}
@@ -127,9 +133,9 @@ func (e *Encoder) Header() string {
 	case e.byPosition():
 		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,release_at,date_in_doubt\n"
 	case e.Account.None():
-		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at" + e.bookColumns() + ",refund_of,release_at,date_in_doubt\n"
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at" + e.bookColumns() + lastColumns
 	}
-	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by" + e.bookColumns() + ",refund_of,release_at,date_in_doubt\n"
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change,spendable_by" + e.bookColumns() + lastColumns
 }
 
 // Append appends one row.
@@ -172,6 +178,9 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	return e.appendLastCells(e.appendBookCells(b, r), r, !e.byPosition())
 }
 
+// lastColumns ends the header of every CSV but the history's.
+const lastColumns = ",refund_of,release_at,date_in_doubt,details,uetr,end_to_end_id,remittance\n"
+
 func (e *Encoder) appendLastCells(b []byte, r *Row, ofStatement bool) []byte {
 	if ofStatement {
 		if b = append(b, ','); r.RefundOf() != (entry.ID{}) {
@@ -183,6 +192,9 @@ func (e *Encoder) appendLastCells(b []byte, r *Row, ofStatement bool) []byte {
 	}
 	if b = append(b, ','); e.inDoubt(r) {
 		b = append(b, "true"...)
+	}
+	if ofStatement {
+		b = e.appendDetailsCells(b, &r.Details)
 	}
 	return b
 }
@@ -224,7 +236,7 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	if e.inDoubt(r) {
 		b = append(b, `,"date_in_doubt":true`...)
 	}
-	return append(appendBookFields(b, r), '}')
+	return append(appendDetailsFields(appendBookFields(b, r), &r.Details), '}')
 }
 
 // appendTerms goes on inside a JSON string, with what a row says of a hold, a refund or a limit.

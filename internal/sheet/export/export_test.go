@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,7 +114,7 @@ func TestADateInDoubtIsMarkedInEveryFormat(t *testing.T) {
 		}
 		for _, e := range []Encoder{{Network: n}, {Network: n, IDColumn: true}, {Network: n, ByID: true}, {Network: n, Account: rows[i].To}} {
 			lines, err := csv.NewReader(bytes.NewReader(e.Append([]byte(e.Header()), &rows[i]))).ReadAll()
-			if err != nil || lines[0][len(lines[0])-1] != "date_in_doubt" || (lines[1][len(lines[1])-1] == "true") != want {
+			if err != nil || (lines[1][slices.Index(lines[0], "date_in_doubt")] == "true") != want {
 				t.Errorf("row %d in CSV is %v: %v", i, lines, err)
 			}
 		}

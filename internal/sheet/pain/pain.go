@@ -27,8 +27,10 @@ type Transfer struct {
 	Amount    entry.Amount
 	Currency  string
 	// Execution is when the payer wants it made. A date stands for its first moment.
-	Execution       time.Time
-	Memo, PayeeName string
+	Execution time.Time
+	PayeeName string
+	// These are for the payee. EndToEndID is empty if the file says that it is not provided.
+	UETR, EndToEndID, Remittance string
 }
 
 var xmlStart = regexp.MustCompile(`^\s*<([?!]|(\w+:)?Document\b|[\w:.-]+\s+xmlns)`)
@@ -93,7 +95,10 @@ func (r *reader) end(parts []*part) {
 }
 
 func (r *reader) endTransfer(block, p *part) {
-	t := Transfer{Line: p.line, Currency: p.get(amountField).currency, PayeeName: p.get("Cdtr/Nm").text, Memo: strings.Join(p.remittance, " ")}
+	t := Transfer{Line: p.line, Currency: p.get(amountField).currency, PayeeName: p.get("Cdtr/Nm").text, Remittance: strings.Join(p.remittance, " ")}
+	if t.UETR = p.get("PmtId/UETR").text; provided(p.get("PmtId/EndToEndId").text) {
+		t.EndToEndID = p.get("PmtId/EndToEndId").text
+	}
 	var badReference, badAmount, badTo, badFrom, badDate error
 	t.Reference, badReference = reference(p)
 	t.Amount, badAmount = amount(p)
@@ -144,11 +149,15 @@ func reference(p *part) (string, error) {
 		switch id := p.get(name); {
 		case utf8.RuneCountInString(id.text) > maxID:
 			return "", mistakef(id.line, "%s has %d characters, and may have %d", name, utf8.RuneCountInString(id.text), maxID)
-		case id.text != "" && !strings.EqualFold(strings.ReplaceAll(id.text, " ", ""), "NOTPROVIDED"):
+		case provided(id.text):
 			return id.text, nil
 		}
 	}
 	return "", mistakef(p.get("PmtId/EndToEndId").line, "its EndToEndId is not provided, so nothing would keep it from being paid twice; give it an EndToEndId or an InstrId of its own")
+}
+
+func provided(id string) bool {
+	return id != "" && !strings.EqualFold(strings.ReplaceAll(id, " ", ""), "NOTPROVIDED")
 }
 
 func amount(p *part) (entry.Amount, error) {

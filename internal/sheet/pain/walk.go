@@ -35,10 +35,10 @@ var partNames = []string{messageElement, blockElement, transferElement}
 var fieldNames = map[string][]string{
 	messageElement:  {"GrpHdr/NbOfTxs", "GrpHdr/CtrlSum"},
 	blockElement:    {"PmtMtd", "NbOfTxs", "CtrlSum", dateField, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id", "DbtrAcct/Id/Othr/Issr"},
-	transferElement: {"PmtId/InstrId", "PmtId/EndToEndId", amountField, "Cdtr/Nm", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id", "CdtrAcct/Id/Othr/Issr"},
+	transferElement: {"PmtId/InstrId", "PmtId/EndToEndId", "PmtId/UETR", amountField, "Cdtr/Nm", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id", "CdtrAcct/Id/Othr/Issr"},
 }
 
-// remittanceNames lists the texts that make up a memo.
+// remittanceNames lists the texts that make up the remittance text.
 var remittanceNames = []string{"RmtInf/Ustrd", "RmtInf/Strd/RfrdDocInf/Nb", "RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Strd/AddtlRmtInf"}
 
 // knownNamespace also matches national variants, such as Germany's pain.001.003.03, Switzerland's

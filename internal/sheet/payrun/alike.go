@@ -45,8 +45,8 @@ func hashRows(rows []*Row) []hashed {
 	var text []byte
 	var patterns uint32
 	for i, row := range rows {
-		if i == 0 || row.Memo != rows[i-1].Memo {
-			patterns = zeroPatterns(row.Memo)
+		if i == 0 || row.Text() != rows[i-1].Text() {
+			patterns = zeroPatterns(row.Text())
 		}
 		for rest := patterns; rest != 0; rest &= rest - 1 {
 			text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))

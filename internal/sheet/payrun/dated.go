@@ -62,7 +62,7 @@ func otherRelease(row *Row, e *api.Entry) string {
 // A restore remakes a payment with its first release time, and the sheet of lost payments gives that time, or none once it has passed.
 func (r *Run) paidLater(row *Row, paid *api.LookUpKeysResponse_Result) bool {
 	asPaid := Row{Payment: row.Payment}
-	if asPaid.Memo = paid.Entry.GetMemo(); asPaid.fingerprint() == paid.Fingerprint {
+	if asPaid.Memo, asPaid.Details = paid.Entry.GetMemo(), detailsOf(paid.Entry); asPaid.fingerprint() == paid.Fingerprint {
 		return true
 	}
 	if row.Release == 0 || !r.terms[row.From.Home()].restored() {

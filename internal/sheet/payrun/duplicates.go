@@ -38,7 +38,7 @@ func toCheck(rows []*Row) []*Row {
 }
 
 // findDuplicates refuses the New rows that repeat a recent payment: one with the same
-// payer, payee, amount and memo, or one that their own reference made from another payer.
+// payer, payee, amount and text, or one that their own reference made from another payer.
 func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error {
 	found := false
 	for home := range s {
@@ -52,7 +52,7 @@ func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error 
 	}
 	var suspects []*Row
 	for _, row := range toCheck(rows) {
-		if s[row.From.Home()].found[row.likeness()] != nil {
+		if orUnknown(s[row.From.Home()].found, row.likeness()) != nil {
 			row.Status = Unsettled
 			suspects = append(suspects, row)
 		}
@@ -66,9 +66,8 @@ func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error 
 		ownRows[row.ID] = row
 	}
 	for _, row := range having(New, suspects) {
-		spellings := s[row.From.Home()].found[row.likeness()]
-		for i := range spellings {
-			if sameMemo(spellings[i].memo, row.Memo) && r.refuseRepeat(row, &spellings[i], ownRows) {
+		for _, spelt := range orUnknown(s[row.From.Home()].found, row.likeness()) {
+			if spelt.memo.mayBe(row.Text()) && r.refuseRepeat(row, spelt, ownRows) {
 				break
 			}
 		}
@@ -86,8 +85,14 @@ func (r *Run) refuseRepeat(row *Row, s *spelling, ownRows map[string]*Row) bool 
 	if twin := ownRows[p.id]; twin != nil && !r.addedSince(row, twin) {
 		return false
 	}
-	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with the same memo at %s, as %s",
-		r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
+	with := "the same memo"
+	if s.memo.unknown {
+		with = "remittance text that a restore has lost"
+	} else if row.Text() != row.Memo {
+		with = "the same text"
+	}
+	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with %s at %s, as %s",
+		r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), with, words.Time(p.accepted.UTC()), p.id))
 	return true
 }
 

@@ -14,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/sheet"
 )
 
 // lookers is how many calls of LookUpKeys are on their way to one outpost at once.
@@ -152,15 +151,23 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 
 // fingerprint is what the ledger would record of the row's fields.
 func (r *Row) fingerprint() uint64 {
-	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName, Release: r.Release}
+	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName, Release: r.Release, Details: r.Details}
 	return request.Fingerprint()
 }
 
 // wasSentAs reports whether a fingerprint is of the row as it stands, or as it was while its execution date was ahead.
+// It may also be as the previous release sent the row, with its text as the memo and no details.
 func (r *Row) wasSentAs(fingerprint uint64) bool {
-	ahead := Row{Payment: r.Payment}
-	ahead.Release = r.date()
-	return fingerprint == r.fingerprint() || fingerprint == ahead.fingerprint()
+	for _, release := range []ledger.ReleaseTime{r.Release, r.date()} {
+		sent := Row{Payment: r.Payment}
+		if sent.Release = release; fingerprint == sent.fingerprint() {
+			return true
+		}
+		if sent.Memo, sent.Details = r.Text(), nil; fingerprint == sent.fingerprint() {
+			return true
+		}
+	}
+	return false
 }
 
 // lookUp gives the recorded answer to each row's attempt, or to one that is ahead of it. The rows are of one outpost.
@@ -227,9 +234,7 @@ func (r *Run) paidBefore(row *Row, paid *api.LookUpKeysResponse_Result) {
 	if e.GetTo() != r.Network.FormatAccount(row.To) {
 		differences = append(differences, "to "+e.GetTo())
 	}
-	if e.GetMemo() != row.Memo && sheet.Identity(e.GetMemo()) != sheet.Identity(row.Memo) {
-		differences = append(differences, fmt.Sprintf("with the memo %q", e.GetMemo()))
-	}
+	differences = append(differences, otherWords(row, e)...)
 	if difference := otherRelease(row, e); difference != "" && !r.paidLater(row, paid) {
 		differences = append(differences, difference)
 	}

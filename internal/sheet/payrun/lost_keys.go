@@ -20,6 +20,9 @@ func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
 	results, err := r.ask(ctx, rows, api.MaxDescribedKeys, func(i int, key *api.LookUpKeysRequest_Key) {
 		row := rows[i]
 		key.Key, key.To, key.AmountMinor, key.Memo = row.Key(), r.Network.FormatAccount(row.To), int64(row.Amount), row.Memo
+		if row.Memo == "" {
+			key.Remittance = row.Text()
+		}
 	})
 	if err != nil {
 		return err

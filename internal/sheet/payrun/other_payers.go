@@ -16,7 +16,7 @@ const maxOtherPayers = 1_000_000
 // the outposts' references say so: the payment was made before format 5, or with a holder's token.
 // It looks each row's keys up under every account that has lately made the row's payment.
 func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRows map[string]*Row) error {
-	hasOthers := func(s spelling) bool {
+	hasOthers := func(s *spelling) bool {
 		return slices.ContainsFunc(s.payments, func(p recentPayment) bool { return ownRows[p.id] == nil })
 	}
 	var payers [entry.MaxOutposts]map[likeness][]entry.Account
@@ -31,7 +31,7 @@ func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRo
 	var probes, probed []*Row
 	unchecked := 0
 	for _, row := range toCheck(rows) {
-		candidates := payers[row.From.Home()][row.likeness().anyPayer()]
+		candidates := orUnknown(payers[row.From.Home()], row.likeness().anyPayer())
 		if len(probes)+len(candidates) > maxOtherPayers {
 			unchecked++
 			continue

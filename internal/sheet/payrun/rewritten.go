@@ -41,7 +41,7 @@ func (r *Run) findRewritten(ctx context.Context, rows []*Row) error {
 
 func (r *Run) refuseRewritten(rows []*Row, e *api.Entry) {
 	for _, row := range rows {
-		if row.Status == New && (sameMemo(e.Memo, row.Memo) || sheet.CouldHaveBecome(e.Memo, row.Memo)) {
+		if paid := textOf(e); row.Status == New && (paid.mayBe(row.Text()) || sheet.CouldHaveBecome(paid.text, row.Text())) {
 			row.repeats(e.Id, fmt.Sprintf("this run paid %s to %s at %s, as %s, under a reference that is no longer in the sheet; a spreadsheet may have turned that into this one",
 				words.Amount(row.Amount), e.To, words.Time(e.AcceptedAt.AsTime()), e.Id))
 		}

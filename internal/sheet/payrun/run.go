@@ -84,7 +84,7 @@ type Row struct {
 	DuplicateOf string
 	KeyLost     bool
 
-	memo        string // bare
+	memo        string // its Text, bare
 	chain       chainID
 	attempt     uint32
 	cancelled   uint32 // how many keys have been cancelled since its last refusal
@@ -196,10 +196,10 @@ func (r *Run) fill(slab []Row, payments []sheet.Payment) {
 			sum = sha256.Sum256(fmt.Appendf(nil, "meridian key 1\x00%d\x00%s", uint32(p.From), p.OriginalKey))
 		}
 		slab[i] = Row{Payment: p, chain: chainID(sum[:])}
-		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
+		if i > 0 && p.Text() == slab[i-1].Text() { // as in most sheets
 			slab[i].memo = slab[i-1].memo
 		} else {
-			slab[i].memo = bareMemo(p.Memo)
+			slab[i].memo = bareMemo(p.Text())
 		}
 	}
 }

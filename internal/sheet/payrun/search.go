@@ -23,10 +23,20 @@ const RecentDays = 5
 type likeness struct {
 	from, to entry.Account
 	amount   entry.Amount
-	memo     string // bare
+	memo     paidText // bare
 }
 
-func (r *Row) likeness() likeness { return likeness{r.From, r.To, r.Amount, r.memo} }
+func (r *Row) likeness() likeness { return likeness{r.From, r.To, r.Amount, paidText{text: r.memo}} }
+
+// orUnknown gives what is filed under a likeness, and under the same with an unknown text.
+func orUnknown[T any](filed map[likeness][]T, l likeness) []T {
+	same := filed[l]
+	l.memo = paidText{unknown: true}
+	if unknown := filed[l]; unknown != nil {
+		return slices.Concat(same, unknown)
+	}
+	return same
+}
 
 func (l likeness) anyPayer() likeness { return likeness{0, l.to, l.amount, l.memo} }
 
@@ -38,7 +48,7 @@ type recentPayment struct {
 
 // spelling is the payments of one likeness that have the very same memo.
 type spelling struct {
-	memo     string
+	memo     paidText
 	payments []recentPayment // oldest first
 }
 
@@ -48,7 +58,7 @@ type search [entry.MaxOutposts]outpostSearch
 type outpostSearch struct {
 	rows    int
 	digests []uint32
-	found   map[likeness][]spelling
+	found   map[likeness][]*spelling
 	err     error
 }
 
@@ -57,7 +67,7 @@ func newSearch(rows []*Row) *search {
 	for _, row := range rows {
 		if at := &s[row.From.Home()]; !row.allowed {
 			at.rows++
-			at.digests = ledger.AppendDigests(at.digests, row.To, row.Amount, row.Memo)
+			at.digests = ledger.AppendDigests(at.digests, row.To, row.Amount, row.Text())
 		}
 	}
 	return &s
@@ -77,7 +87,7 @@ func (s *search) run(ctx context.Context, r *Run) {
 
 func (s *outpostSearch) run(ctx context.Context, r *Run, home entry.Outpost) error {
 	slices.Sort(s.digests)
-	s.digests, s.found = slices.Compact(s.digests), map[likeness][]spelling{}
+	s.digests, s.found = slices.Compact(s.digests), map[likeness][]*spelling{}
 	if len(s.digests) == 0 {
 		return nil
 	}
@@ -104,12 +114,13 @@ func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry
 				if err := cmp.Or(badFrom, badTo); err != nil {
 					return err
 				}
-				like := likeness{from, to, entry.Amount(e.AmountMinor), bareMemo(e.Memo)}
-				i := slices.IndexFunc(s.found[like], func(known spelling) bool { return known.memo == e.Memo })
+				paid := textOf(e)
+				like := likeness{from, to, entry.Amount(e.AmountMinor), paidText{bareMemo(paid.text), paid.unknown}}
+				i := slices.IndexFunc(s.found[like], func(known *spelling) bool { return known.memo == paid })
 				if i < 0 {
-					i, s.found[like] = len(s.found[like]), append(s.found[like], spelling{memo: e.Memo})
+					i, s.found[like] = len(s.found[like]), append(s.found[like], &spelling{memo: paid})
 				}
-				same := &s.found[like][i]
+				same := s.found[like][i]
 				same.payments = append(same.payments, recentPayment{e.Id, entry.TimeOf(e.AcceptedAt.AsTime())})
 			}
 			request.Page = page.NextPage

@@ -108,7 +108,9 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p, row := &slab[i], rows[i]
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
-		p.AllowDuplicate = row.allowed
+		if p.AllowDuplicate = row.allowed; row.Details != nil {
+			p.Uetr, p.EndToEndId, p.Remittance = row.Details.UETR.String(), row.Details.EndToEndID, row.Details.Remittance
+		}
 		request.Payments[i] = p
 	})
 	if s.atomic && slices.ContainsFunc(rows, func(row *Row) bool { return row.Mask != 0 }) {

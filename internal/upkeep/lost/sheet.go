@@ -46,6 +46,10 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	if err != nil {
 		return nil, err
 	}
+	columns, err := sheetColumns(old, r.Home, shared)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -59,10 +63,13 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 	}()
 	reader := old.KeyReader()
 	s = &Sheet{File: path, Why: map[string]string{}}
-	_ = out.Write([]string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}) // out keeps the error
+	_ = out.Write(columns) // out keeps the error
 	for first, continued := shared+1, false; ; {
 		rows, err := old.Run(r.Home, first)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(rows) == 0 {
+			return s, err
+		}
+		if err := old.AddDetails(rows, nil); err != nil {
 			return s, err
 		}
 		for _, row := range rows {
@@ -74,7 +81,9 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			case why != "":
 			case !keyed:
 				why = "it has no key of its own"
-			case slices.ContainsFunc(batches[row.Number], func(batch string) bool { return !payrun.IsOwnBatch(n, batch, keys[row.Number], &row.Entry) }):
+			case slices.ContainsFunc(batches[row.Number], func(batch string) bool {
+				return !payrun.IsOwnBatch(n, batch, keys[row.Number], &row.Entry, row.Details)
+			}):
 				why = inAtomicBatch // whose sender may cancel the batch's key alone
 			default:
 				if why, err = accounts.change(ctx, row.From, row.To); err != nil {
@@ -88,6 +97,7 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 			}
 			s.Rows++
 			again, release := request.For(&row.Entry), "" // a time that has passed would be refused
+			again.Details = row.Details.OrNil()
 			if at := row.ReleaseAt().UTC(); at.After(status.Clock.AsTime()) {
 				again.Release, release = ledger.ReleaseAt(row.ReleaseAt()), at.Format(time.RFC3339Nano)
 			}
@@ -96,7 +106,24 @@ func writeSheet(ctx context.Context, path string, r *folder.Replica, old *ledger
 				return s, err
 			}
 			cell = sheet.WithMask(cell, sent.Fingerprint^again.Fingerprint())
-			_ = out.Write([]string{sheet.LostPrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release})
+			_ = out.Write([]string{
+				sheet.LostPrefix + n.FormatID(row.ID()), n.FormatAccount(row.From), n.FormatAccount(row.To), words.Amount(row.Amount), sheet.MemoCell(row.Memo), cell, release,
+				row.Details.UETR.String(), sheet.MemoCell(row.Details.EndToEndID), sheet.MemoCell(row.Details.Remittance),
+			}[:len(columns)])
+		}
+		first += entry.Number(len(rows))
+	}
+}
+
+// sheetColumns has those of details only if an entry after the shared ones has any.
+func sheetColumns(old *ledger.Ledger, home entry.Outpost, shared entry.Number) ([]string, error) {
+	columns := []string{"reference", "from", "to", "amount", "memo", "original_key", "release_at"}
+	for first := shared + 1; ; {
+		rows, err := old.Run(home, first)
+		if err != nil || len(rows) == 0 {
+			return columns, err
+		} else if slices.ContainsFunc(rows, func(row ledger.Row) bool { return row.Extras.Detailed() }) {
+			return append(columns, "uetr", "end_to_end_id", "remittance"), nil
 		}
 		first += entry.Number(len(rows))
 	}

@@ -1,0 +1,80 @@
+package payrun
+
+import (
+	"context"
+	"testing"
+
+	"meridian.example/meridian/api"
+)
+
+const uetr, otherUETR = "8a562c67-ca16-48ba-b074-65581be6f011", "1b562c67-ca16-48ba-b074-65581be6f011"
+
+// detailed reads rows that go on with a UETR, an end-to-end id and remittance text.
+func (d *desk) detailed() *desk {
+	with := *d
+	with.moreColumns = ",uetr,end_to_end_id,remittance"
+	return &with
+}
+
+func TestARowsTextIsItsMemoOrElseItsRemittance(t *testing.T) {
+	d := newDesk(t).detailed()
+	d.expect("new new", "march", "r1,a:1,b:2,1.00,,"+uetr+",inv-1,Seeds 7", "r2,a:1,b:3,1.00,Rent,,inv-2,March")
+	d.expect("replayed replayed", "march", "r1,a:1,b:2,1.00,,"+otherUETR+",INV-1,seeds 7", "r2,a:1,b:3,1.00,Rent,,,")
+	for _, edited := range []string{"r1,a:1,b:2,1.00,,,inv-1,Seeds 8", "r1,a:1,b:2,1.00,,,inv-9,Seeds 7", "r2,a:1,b:3,1.00,Rent,,inv-2,April"} {
+		d.expect("key_reused", "march", edited)
+	}
+	for _, repeat := range []string{"x1,a:1,b:2,1.00,,,inv-9,SEEDS 07", "x1,a:1,b:2,1.00,Seeds 7,,,", "x2,a:1,b:3,1.00,Rent,,inv-9,April"} {
+		d.expect("possible_duplicate", "renamed", repeat)
+	}
+	d.expect("new", "april", "r1,a:1,b:2,1.00,,,inv-1,Seeds 8")
+}
+
+// The previous release sent a pain.001 file's text as the memo, as a sheet without the columns does.
+func TestARunThatBeganWithMemosPaysEachRowOnce(t *testing.T) {
+	for name, atomic := range map[string]bool{"single": false, "atomic": true} {
+		t.Run(name, func(t *testing.T) {
+			old := newDesk(t)
+			old.atomic = atomic
+			now := old.detailed()
+			old.expect("new", "march", "r1,a:1,a:2,1.00,Seeds")
+			now.expect("replayed new", "march", "r1,a:1,a:2,1.00,,"+uetr+",r1,Seeds", "r2,a:1,a:2,2.00,,,r2,Soil")
+			now.expect("possible_duplicate", "renamed", "r1,a:1,a:2,1.00,,"+uetr+",r1,Seeds")
+
+			old.freeze(true)
+			old.expect("frozen", "april", "r1,a:1,a:2,3.00,Water")
+			old.freeze(false)
+			now.expect(map[bool]string{false: "frozen", true: "batch_refused"}[atomic], "april", "r1,a:1,a:2,3.00,,,r1,Water")
+			now.retry = true
+			now.expect("new", "april", "r1,a:1,a:2,3.00,,,r1,Water")
+		})
+	}
+}
+
+func TestARowWithTextMeetsTheReservationOfItsMemo(t *testing.T) {
+	old := newDesk(t)
+	cutOff, arrive := old.interrupted()
+	cutOff.expect("unsettled", "march", "r1,a:1,a:2,1.00,Seeds")
+	old.detailed().expect("possible_duplicate", "renamed", "r1,a:1,a:2,1.00,,,r1,Seeds")
+	arrive()
+	old.detailed().expect("replayed", "march", "r1,a:1,a:2,1.00,,,r1,Seeds")
+}
+
+// bereft is an outpost that has lost all details. Its search finds a payment whatever the text.
+type bereft struct{ Outpost }
+
+func (o bereft) FindPayments(ctx context.Context, r *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	like := &api.FindPaymentsRequest_Like{From: "earth-1:1", To: "earth-1:2", AmountMinor: 100}
+	found, err := o.Outpost.FindPayments(ctx, &api.FindPaymentsRequest{Outpost: r.Outpost, Within: r.Within, Like: like})
+	for _, e := range found.GetEntries() {
+		e.Details, e.EndToEndId, e.Remittance = api.DetailsLost, "", ""
+	}
+	return found, err
+}
+
+func TestLostTextMatchesAnyRow(t *testing.T) {
+	d := newDesk(t).detailed()
+	d.expect("new", "march", "r1,a:1,a:2,1.00,,,r1,Seeds")
+	d.outposts[0] = bereft{d.outposts[0]}
+	d.expect("possible_duplicate", "renamed", "r1,a:1,a:2,1.00,,,r1,Soil")
+	d.expect("new", "april", "r1,a:1,a:2,2.00,,,r1,Soil")
+}
