@@ -1,7 +1,7 @@
 // Reads an account again and again, and shows its statement.
 
-import { foreign, html, note, refresh, show } from "./dom.js";
-import { asItStands, change, details, money, orLater, title } from "./entry.js";
+import { html, note, refresh, show } from "./dom.js";
+import { asItStands, change, details, forPayee, money, orLater, title } from "./entry.js";
 import { explain } from "./problems.js";
 import { idIn, search } from "./search.js";
 import { date } from "./words.js";
@@ -65,7 +65,7 @@ export class Account {
       if (id) this.goTo(id);
     };
     const emptied = () => !field.value && this.#view.text && this.#ask({ period: this.#view.period });
-    const field = html("input", { name: "text", type: "search", "aria-label": "Id, memo, account or amount", placeholder: "Id, memo or amount", autocapitalize: "off", input: emptied });
+    const field = html("input", { name: "text", type: "search", "aria-label": "Id, reference, memo, account or amount", placeholder: "Id, text or amount", autocapitalize: "off", input: emptied });
     show(place,
       html("div", { class: "heading" }, html("h2", {}, "Statement"),
         html("select", { "aria-label": "Period", change: choose }, ["Latest", ...months.map((m) => m.name)].map((text) => html("option", {}, text)))),
@@ -195,7 +195,7 @@ export class Account {
     return html("tr", { class: open ? "being-read" : "", "data-key": id },
       html("td", { class: "when" }, html("span", {}, date(entry.accepted_at), orLater(entry)), " ", toggle),
       html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#style.named)), " ", this.#style.mark(entry),
-        entry.kind !== "open" && entry.memo && html("div", {}, foreign(entry.memo))),
+        forPayee(entry).map((line) => html("div", {}, line))),
       html("td", { class: "number" }, change(entry, this.#name)));
   }
 }

@@ -21,7 +21,7 @@ import { explain } from "./problems.js";
 import { homeOf } from "./words.js";
 
 /**
- * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, release_at?: string, refund_of?: string}} Payment
+ * @typedef {{from: string, to: string, amount_minor: string, memo: string, payee_name: string, end_to_end_id?: string, remittance?: string, release_at?: string, refund_of?: string}} Payment
  * @typedef {{payment?: Payment, key?: string, others?: string[], shared?: boolean}} Attempt
  * @typedef {Attempt & {stage?: string, id?: string, replayed?: boolean, why?: string, turnedAway?: boolean, matches?: any[]}} Verdict
  */
@@ -56,7 +56,7 @@ export const answerTo = async (session, payer, key) => (await answersTo(session,
 
 export const sameMoney = (a, b) => a.from === b.from && a.to === b.to && a.amount_minor === b.amount_minor;
 
-export const sameTerms = (a, b) => ["memo", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
+export const sameTerms = (a, b) => ["memo", "end_to_end_id", "remittance", "release_at", "refund_of"].every((name) => (a[name] ?? "") === (b[name] ?? ""));
 
 // An entry doesn't keep the name that its payee was checked against, but a refusal depends on it.
 export const sameRequest = (a, b) => sameTerms(a, b) && (a.payee_name ?? "") === (b.payee_name ?? "");

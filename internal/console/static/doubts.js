@@ -66,7 +66,7 @@ export class Doubts {
   describe(resend) {
     return this.list.map((doubt) => {
       const { payment, key, answer, like, otherTab, shared } = doubt;
-      const terms = [payment.refund_of && `refund of ${payment.refund_of}`, payment.memo, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
+      const terms = [payment.refund_of && `refund of ${payment.refund_of}`, payment.memo, payment.end_to_end_id, payment.remittance, payment.release_at && `dated ${payment.release_at}`].filter(Boolean).join(", ");
       const what = [paymentWords(payment), terms && [" (", foreign(terms), ")"]];
       const [which, unknown] = NAMES[payment.refund_of ? "refund" : otherTab ? "otherTab" : "setAside"];
       if (answer?.entry && !sameTerms(answer.entry, payment)) {

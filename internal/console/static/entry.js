@@ -93,6 +93,16 @@ export function whyUnspendable({ forward_to, forward_lost, frozen }) {
   return frozen && "It can't be spent while the account is frozen.";
 }
 
+const MISSING = { pending: "on their way", lost: "lost", elsewhere: "kept at the payer's and the payee's outposts" };
+
+// forPayee lists what an entry's payer wrote, for a line of a list. Each text is set apart, so that none can pass for the page's own words.
+export const forPayee = (entry) => [
+  entry.kind !== "open" && entry.memo && foreign(entry.memo),
+  entry.end_to_end_id && [html("span", { class: "soft" }, "Reference "), foreign(entry.end_to_end_id)],
+  entry.remittance && foreign(entry.remittance),
+  MISSING[entry.details] && html("span", { class: "soft" }, `The payer's references are ${MISSING[entry.details]}.`),
+].filter(Boolean);
+
 // details shows an answer of GetPayment. balance is that of the account whose statement has it, if any.
 export function details(found, status, named, balance) {
   const { entry, state } = found, here = status.outposts.find((o) => o.name === status.location.outpost);
@@ -116,6 +126,10 @@ export function details(found, status, named, balance) {
       ["Position", entry.position !== "0" && count(entry.position)],
       ["Should be final here", state !== "final" && !unknowable && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],
+      ["Reference", entry.end_to_end_id && foreign(entry.end_to_end_id)],
+      ["Message", entry.remittance && foreign(entry.remittance)],
+      ["UETR", entry.uetr && html("code", {}, entry.uetr)],
+      ["The payer's references are", MISSING[entry.details]],
     ]),
   ];
 }

@@ -2,7 +2,7 @@
 
 import { Account, outdated, readAt } from "./account.js";
 import { byId, foreign, html, note, refresh, show, template } from "./dom.js";
-import { FOR_YOU, isClosed, link, money, orLater, progress, title, whenSpendable, whyUnspendable } from "./entry.js";
+import { FOR_YOU, forPayee, isClosed, link, money, orLater, progress, title, whenSpendable, whyUnspendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
@@ -65,7 +65,7 @@ function holdsCard({ holds, more }, account) {
   ];
 }
 
-const payer = (entry) => [html("b", {}, money(entry.amount_minor)), ` from ${entry.from}`, entry.memo && [": ", foreign(entry.memo)]];
+const payer = (entry) => [html("b", {}, money(entry.amount_minor)), ` from ${entry.from}`, forPayee(entry).map((part, i) => [i ? " · " : ": ", part])];
 
 function arrivalsCard({ entries }) {
   return entries.length > 0 && [

@@ -70,8 +70,9 @@ export class PayForm {
     this.#enter({ ...state, ...RELOADED[state.stage] });
   }
 
-  #fill({ amount_minor, release_at = "", ...fields }) {
-    for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor), release_at: release_at.slice(0, 16) })) this.#form.elements[name].value = value;
+  #fill({ amount_minor, release_at = "", end_to_end_id = "", remittance = "", ...fields }) {
+    const values = { ...fields, end_to_end_id, remittance, amount: plainAmount(amount_minor), release_at: release_at.slice(0, 16) };
+    for (const [name, value] of Object.entries(values)) this.#form.elements[name].value = value;
   }
 
   // #inDoubt lists every attempt of this tab that may be paid without its having heard.
@@ -103,6 +104,7 @@ export class PayForm {
       const payment = {
         from: parseAccount(field("from"), outposts), to: parseAccount(field("to"), outposts),
         amount_minor: parseAmount(field("amount")), memo: field("memo"), payee_name: field("payee_name"),
+        end_to_end_id: field("end_to_end_id") || undefined, remittance: field("remittance") || undefined,
         release_at: field("release_at") ? `${field("release_at")}:00Z` : undefined,
       };
       if (homeOf(payment.from) !== home) throw new Error(`This outpost pays only from its own accounts. Sign in at ${homeOf(payment.from)} to pay from ${payment.from}.`);

@@ -9,6 +9,7 @@ const REASONS = {
   payee_name_mismatch: "That account belongs to someone with another name. Check the number and the name.",
   release_in_past: "The time from which the payee can spend it has passed. Choose a later one, in UTC, or none.",
   release_too_far: "A payment can be dated up to five years ahead.",
+  invalid_details: "A reference can have up to 35 characters, and a message up to 140.",
   invalid_memo: "A memo or a name can have up to 140 characters.",
   no_majority: "Too few of the outpost's servers are working, so it can't take payments or show accounts for now.",
   overloaded: "The outpost is very busy.",

@@ -12,7 +12,8 @@ export const counted = (matches, { amount_minor, to }) => `The account has ${mat
 
 export const listed = (session, matches) => html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
   html("b", {}, `${date(e.accepted_at)} UTC`), orLater(e) || `, ${ago(session.now - instant(e.accepted_at))}`, ". ",
-  e.release_at && `Due ${date(e.release_at)} UTC. `, e.refund_of && `A refund of ${e.refund_of}. `, e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id))));
+  e.release_at && `Due ${date(e.release_at)} UTC. `, e.refund_of && `A refund of ${e.refund_of}. `, e.memo && ["Memo: ", foreign(e.memo), ". "],
+  e.end_to_end_id && ["Reference: ", foreign(e.end_to_end_id), ". "], e.remittance && ["Message: ", foreign(e.remittance), ". "], html("small", {}, e.id))));
 
 // confirmation calls confirmed() once the amount of payment() has been typed again.
 // It appears under the finger that has just tapped, so no number of taps may be enough.
