@@ -29,13 +29,20 @@ func (l *Ledger) publishDetails() *detailing.View {
 // beginParcels gives the step's work on its parcels.
 func (l *Ledger) beginParcels(next *Step) func() detailing.Arrived {
 	at, outposts := l.details.At(l.detailsNames()), l.Outposts
-	return func() detailing.Arrived { return at.Unpack(next.Parcels, outposts) }
+	return func() detailing.Arrived {
+		if len(next.Parcels) > 0 { // if the coder is slower than the links, steps must wait for it and payments must not
+			l.details.Log.Code()
+		}
+		return at.Unpack(next.Parcels, outposts)
+	}
 }
 
 // installDetails needs the lock.
 func (l *Ledger) installDetails(in *arrival) {
 	l.details.NoteAwaited(in.Detailed)
-	l.details.Install(&in.parcels)
+	if l.details.Install(&in.parcels); in.parcels.Records > 0 {
+		l.upkeep.details.wake()
+	}
 	if l.work += detailsWork * in.parcels.Records; in.parcels.Refused > 0 {
 		l.log.Warn("parcels of details could not be read, and were dropped", "parcels", in.parcels.Refused)
 	}

@@ -9,13 +9,16 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 )
 
-// Payments of every kind have details, amid every fault, full disks and a slow coder.
+// Payments of every kind have details, amid every fault, full disks, cold files and a slow coder.
 func TestRandomFaultsWithDetails(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	eachHundredthSeed(t, func(t *testing.T, v Variant) {
-		v.Details, v.Shops, v.Dated = true, true, v.Seed%2 == 0
+		v.Details, v.Shops, v.Dated, v.Cold = true, true, v.Seed%2 == 0, v.Seed%3 == 0
 		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
+			if v.Cold && s.rand.IntN(2) == 0 {
+				return s.ColdFaults(m)
+			}
 			share, wait := pick(s.Sim, 0.1, 1), pick(s.Sim, 50*ms, time.Second)
 			noRoom := func(m *Machine) { m.onWrite = s.failing("details", share, syscall.ENOSPC) }
 			return append(s.repairs(m),

@@ -153,13 +153,13 @@ func (qs *Queries) Plans() []order.Plan {
 	return qs.order.Plans
 }
 
-// Bytes is the disk space that the history and the keys take.
+// Bytes is the disk space that the history, with its details, and the keys take.
 func (qs *Queries) Bytes() (history, keys int64) {
 	at := qs.current()
 	qs.mu.RLock()
 	history = qs.dated.Bytes()
 	qs.mu.RUnlock()
-	history += at.view.Bytes()
+	history += at.view.Bytes() + qs.details.Log.Bytes()
 	for _, f := range at.archive.Files(at.tip) {
 		history += f.Size
 	}

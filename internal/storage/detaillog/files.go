@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -23,9 +25,16 @@ type folder struct {
 	dir       string
 	filePages int64
 
-	// mu guards the rest. open is the file that was written last, if it is not full.
+	// mu guards the rest. open has the files that have been written since the last checkpoint, and the last one unless it is full.
 	mu   sync.Mutex
-	open pagelog.Log
+	open []openFile
+	// failure is that of a write. No later page can follow it.
+	failure error
+}
+
+type openFile struct {
+	pagelog.Log
+	full bool
 }
 
 func fileName(index int64) string { return fmt.Sprintf("%06d", index) }
@@ -36,11 +45,8 @@ func (f *folder) path(page int64) string { return f.fs.PathJoin(f.dir, fileName(
 func (l *Log) Open(fs vfs.FS, dir string, filePages int64) error {
 	f := &l.files
 	f.fs, f.dir, f.filePages = fs, dir, cmp.Or(filePages, defaultFilePages)
-	if err := disk.MakeDir(fs, dir); err != nil {
-		return err
-	}
 	names, err := fs.List(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	for _, name := range names {
@@ -59,37 +65,57 @@ func (l *Log) Open(fs vfs.FS, dir string, filePages int64) error {
 	return err
 }
 
-// Close closes the file that is being written, if any.
-func (l *Log) Close() error {
-	l.files.mu.Lock()
-	defer l.files.mu.Unlock()
-	return l.files.close()
-}
-
-func (f *folder) close() error {
-	file := f.open.File
-	if f.open.File = nil; file == nil {
-		return nil
+// Close closes the files that are being written. No checkpoint may be under way.
+func (l *Log) Close() (err error) {
+	f := &l.files
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, file := range f.open {
+		err = errors.Join(err, file.Close())
 	}
-	return file.Close()
+	f.open = nil
+	return err
 }
 
 // put writes the page that follows the last one. It needs the folder's lock.
-func (f *folder) put(page int64, data []byte) (err error) {
-	if f.open.File == nil {
-		f.open.Path = f.path(page)
-		if f.open.File, err = f.fs.OpenReadWrite(f.open.Path, vfs.WriteCategoryUnspecified); err != nil {
-			f.open.File = nil
+func (f *folder) put(page int64, data []byte) error {
+	if len(f.open) == 0 || f.open[len(f.open)-1].full {
+		if err := disk.MakeDir(f.fs, f.dir); err != nil {
 			return err
 		}
-		if err := disk.SyncDir(f.fs, f.dir); err != nil {
-			return errors.Join(err, f.close())
+		file, err := f.fs.OpenReadWrite(f.path(page), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		f.open = append(f.open, openFile{Log: pagelog.Log{File: file, Path: f.path(page)}})
+	}
+	last := &f.open[len(f.open)-1]
+	last.full = (page+1)%f.filePages == 0
+	return last.Put(page%f.filePages, data)
+}
+
+// sync makes all that has been written durable, while later pages are written. Calls must not overlap.
+func (f *folder) sync() error {
+	f.mu.Lock()
+	files := slices.Clone(f.open)
+	f.mu.Unlock()
+	for _, file := range files {
+		if err := file.SyncData(); err != nil {
+			return err
+		}
+		if file.full {
+			f.mu.Lock()
+			f.open = f.open[1:]
+			f.mu.Unlock()
+			if err := file.Close(); err != nil {
+				return err
+			}
 		}
 	}
-	if err := f.open.Put(page%f.filePages, data); err != nil || (page+1)%f.filePages != 0 {
-		return err
+	if len(files) == 0 {
+		return nil
 	}
-	return errors.Join(f.open.SyncData(), f.close())
+	return disk.SyncDir(f.fs, f.dir)
 }
 
 // Due reports whether records have been added since the log was last maintained.
@@ -104,26 +130,23 @@ func (l *Log) unmaintained() int64 { return l.added.Load() - l.maintained.Load()
 func (l *Log) Maintain() (more bool, _ error) {
 	l.files.mu.Lock()
 	defer l.files.mu.Unlock()
-	return false, l.write()
-}
-
-// write needs the folder's lock.
-func (l *Log) write() error {
 	added := l.added.Load()
 	b := l.lock()
 	first, pages := b.pages-int64(len(b.unwritten)), b.unwritten
 	l.mu.Unlock()
-	for i, page := range pages {
-		if err := l.files.put(first+int64(i), page); err != nil {
-			return err
-		}
+	for i := 0; i < len(pages) && l.files.failure == nil; i++ {
+		l.files.failure = l.files.put(first+int64(i), pages[i])
+	}
+	if l.files.failure != nil {
+		return false, l.files.failure
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	clear(b.unwritten[:len(pages)])
 	b.unwritten = b.unwritten[len(pages):]
 	l.maintained.Store(added)
-	return nil
+	l.written.Add(int64(len(pages)))
+	return false, nil
 }
 
 // Checkpoint captures the full pages at some time. The result makes them durable and lists their files, beside later changes.
@@ -132,17 +155,12 @@ func (l *Log) Checkpoint(now entry.Time) (sync func() ([]disk.File, error)) {
 	l.enqueue(0, change{do: func(b *book) { pages, cold = b.pages, b.coldPages(now) }})
 	return func() (files []disk.File, _ error) {
 		f := &l.files
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if err := l.write(); err != nil {
+		if _, err := l.Maintain(); err != nil {
 			return nil, err
 		}
 		for first := int64(0); first < pages; first += f.filePages {
 			files = append(files, disk.File{Name: fileName(first / f.filePages), Size: min(pages-first, f.filePages) * pagelog.PageSize, Cold: first+f.filePages <= cold})
 		}
-		if f.open.File == nil {
-			return files, nil
-		}
-		return files, f.open.SyncData()
+		return files, f.sync()
 	}
 }

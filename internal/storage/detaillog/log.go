@@ -11,10 +11,12 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-// mostQueued is the records from which the loop that adds them should wait. A reader codes them first, which takes it about 10 ms.
-const mostQueued = 1 << 15
+// mostQueued is the records from which the loop that adds them should wait. They take 12 MB, and a reader
+// needs 50 ms to code them. A step's parcels, of 1 MiB, must lie well below it.
+const mostQueued = 1 << 17
 
 // Log is the log. The zero value is empty, and must be opened before it is read or maintained.
 //
@@ -27,6 +29,8 @@ type Log struct {
 
 	// added counts the records since the log was opened, and maintained those of them that Maintain has dealt with.
 	added, maintained atomic.Int64
+	// written counts the pages that are in files.
+	written atomic.Int64
 
 	// queueMu guards queue. mu comes first.
 	queueMu sync.Mutex
@@ -131,6 +135,15 @@ func (l *Log) KeepLocal(now, until entry.Time) {
 // Hash stands for all the records. It is 0 only if there are none.
 func (l *Log) Hash() uint64 { return l.hash }
 
+// Code codes the records that are queued, and leaves the pages to Maintain.
+func (l *Log) Code() {
+	l.lock()
+	l.mu.Unlock()
+}
+
+// Bytes is the size of its files.
+func (l *Log) Bytes() int64 { return l.written.Load() * pagelog.PageSize }
+
 // Pages counts the full pages.
 func (l *Log) Pages() int64 {
 	b := l.lock()
@@ -147,8 +160,7 @@ func (l *Log) Freeze() func(dst []byte) []byte {
 	}
 	l.enqueue(0, change{do: func(b *book) { state = b.append(state) }})
 	return func(dst []byte) []byte {
-		l.lock()
-		defer l.mu.Unlock()
+		l.Code()
 		return append(dst, state...)
 	}
 }
@@ -160,4 +172,5 @@ func (l *Log) Load(r *wire.Reader) {
 		l.last[to] = r.Uint()
 	}
 	l.book.read(r)
+	l.written.Store(l.book.pages)
 }
