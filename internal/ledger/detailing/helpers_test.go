@@ -87,10 +87,20 @@ func beginRestore(o, peer *Outpost, count entry.Number) {
 
 // endRestore has every outpost learn that the restored one's stream was cut at its count.
 func endRestore(all []*Outpost, o *Outpost) {
+	learnCut(all, o, o.Count(o.Self))
+	resume(all)
+}
+
+func learnCut(all []*Outpost, o *Outpost, count entry.Number) {
 	floor, needs := entry.Stamp(o.Clock.Add(time.Minute)), make([]closing.Prefix, len(all))
-	decided := &closing.Closing{ID: uint64(life) << 1, Needs: needs, Cuts: []closing.Cut{{Stream: o.Self, Count: o.Count(o.Self), Opens: life, OpensAfter: floor, Floor: floor}}}
+	decided := &closing.Closing{ID: uint64(life) << 1, Needs: needs, Cuts: []closing.Cut{{Stream: o.Self, Count: count, Opens: life, OpensAfter: floor, Floor: floor}}}
 	for _, each := range all {
 		Must(o.T, each.Control(ledger.Control{Move: &closing.Move{LastClosing: each.Summary().Closings.ID(), Learn: decided}}))
+	}
+}
+
+func resume(all []*Outpost) {
+	for _, each := range all {
 		each.Tick(2 * time.Minute)
 	}
 	Converge(all)

@@ -44,6 +44,7 @@ func TestAParcelOfADroppedPaymentNeitherDescribesNorHidesTheNextWithItsNumber(t 
 		backup := backUp(earth)
 		dropped := pay(earth, payee, "dropped")
 		old := earth.ParcelsOf(Mars, numbers(1, dropped))
+		old.Parcels = append(old.Parcels, earth.ParcelsOf(Mars, numbers(dropped, dropped)).Parcels...)
 		if parcelFirst {
 			mars.Step(old)
 		}
@@ -62,6 +63,29 @@ func TestAParcelOfADroppedPaymentNeitherDescribesNorHidesTheNextWithItsNumber(t 
 		Must(t, err)
 		Want(t, "the payments with the dropped one's references", len(found), 0)
 	}
+}
+
+// The copy has entries beyond the cut, so later entries' serials are not their numbers. The destination had those entries too.
+func TestACutBelowWhatBothEndsHeld(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	cut := earth.Pay(payer, payee, 1).Number
+	backup := backUp(earth)
+	pay(earth, payee, "dropped")
+	mars.Step(earth.Entries(cut))
+	pay(backup, Account(Earth, 2), "dropped too")
+	all[Earth] = backup
+	beginRestore(backup, mars, cut)
+	learnCut(all, backup, cut)
+	resume(all)
+	mars.HearDetails(backup)
+	Want(t, "the streams that Mars awaits", len(mars.Summary().Details.Awaited()), 0)
+	far, near := pay(backup, payee, "far"), pay(backup, Account(Earth, 2), "near")
+	Converge(all)
+	mars.HearDetails(backup)
+	Want(t, "the number", far, cut+1)
+	wantDetails(t, mars, Earth, far, entry.DetailsPresent, invoice("far"))
+	wantDetails(t, backup, Earth, near, entry.DetailsPresent, invoice("near"))
 }
 
 func TestARecordThatDoesNotFitItsEntryIsNotShown(t *testing.T) {
@@ -99,8 +123,10 @@ func TestATailsDetailsFollowItsEntriesAndNoParcelLeavesBefore(t *testing.T) {
 	mars.Step(earth.Entries(back))
 	remade := pay(earth, payee, "made again")
 	beginRestore(earth, mars, back)
+	learnCut(all, earth, back)
+	Want(t, "whether it is recovering", earth.Summary().Recovering, false)
 	Want(t, "the routes while there is a tail", len(earth.Summary().Details.Parcels()), 0)
-	endRestore(all, earth)
+	resume(all)
 	next := pay(earth, payee, "next")
 	Converge(all)
 	mars.HearDetails(earth)
