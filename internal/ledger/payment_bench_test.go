@@ -30,7 +30,7 @@ func BenchmarkPayments(b *testing.B) {
 				for i := range batch.Requests {
 					batch.Requests[i] = ledger.Request{Kind: entry.Payment, From: anyone(), To: anyone(), Amount: 1, Key: strconv.Itoa(paid)}
 					if paid++; *benchDetailed {
-						batch.Requests[i].Details = &entry.Details{UETR: entry.UETR{6: 0x40, 8: 0x80}, EndToEndID: "INV-" + strconv.Itoa(1e6+random.IntN(9e6))}
+						batch.Requests[i].Details = new(workload.References(batch.Requests[i].Key))
 					}
 				}
 				p, err := ledger.Prepare(&batch, benchHome)
