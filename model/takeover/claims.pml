@@ -9,7 +9,7 @@
 typedef Attempt {
 	byte reported; /* the survivors that have left for it, and shown their disks */
 	byte best, source, known, term, count; /* what they have shown */
-	byte stored;   /* the entry with the new membership, once the source has it */
+	byte stored;   /* the new membership, once the source has it. It is on the path of the new group's entries, but is in no log before those */
 	bool fits;     /* they meet every majority that they must */
 	bool outdated; /* the vault has a later placement of a survivor */
 	bool permitted, onWord;
@@ -26,7 +26,6 @@ hidden byte survivors[ATTEMPTS + 1], word, from;
 
 #define TRUSTED(p) (proc[p].trust == DISK_CURRENT || !RULE(CURRENT_DISKS) && proc[p].trust == DISK_UNSURE || !RULE(INTACT_DISKS) && proc[p].trust == DISK_EMPTY)
 #define MEETS(some, voters) (!MAJORITY(ALL & ~(some), voters))
-#define BETTER(x, y) (RULE(BY_TERM_FIRST) -> BEHIND(y, x) : entry[x].length > entry[y].length)
 
 #define CAN_LEAVE(p, a) (begun && IN(survivors[a] & ~try[a].reported, p) && TRUSTED(p) && disk[p].phase == TAKING_PART && !try[a].voided && (!try[a].reported || try[a].count == disk[p].count))
 
@@ -39,7 +38,7 @@ inline leave(p, a) {
 	:: else
 	fi;
 	if
-	:: !try[a].reported || RULE(BOTH_LOGS) && BETTER(disk[p].log, try[a].best) -> try[a].best = disk[p].log; try[a].source = p
+	:: !try[a].reported || BEHIND(try[a].best, disk[p].log) -> try[a].best = disk[p].log; try[a].source = p
 	:: else
 	fi;
 	try[a].known = MAX(try[a].known, disk[p].commit);
@@ -54,7 +53,6 @@ inline leave(p, a) {
 }
 
 inline judge(a) {
-	try[a].best = (RULE(WHOLE_TAIL) -> try[a].best : try[a].known);
 	try[a].fits = true;
 	from = entry[try[a].known].change;
 	from = (RULE(MEMBERS_BEFORE) -> entry[from].before : from);
@@ -65,7 +63,7 @@ inline judge(a) {
 }
 
 #define KEY_IS_FREE(a) (claims == try[a].count || !RULE(ONLY_IF_ABSENT) || !RULE(KEYED_BY_COUNT) && entry[try[holder].best].change != entry[try[a].best].change)
-#define CLAIMABLE(a) (KEY_IS_FREE(a) && !try[a].voided && !try[a].outdated && (HAS(try[a].best, shipped) || !RULE(CHECK_THE_MARKS)))
+#define CLAIMABLE(a) (ANSWERS && KEY_IS_FREE(a) && !try[a].voided && !try[a].outdated && (HAS(try[a].best, shipped) || !RULE(CHECK_THE_MARKS)))
 #define CAN_CLAIM(a) (try[a].fits && !try[a].permitted && holder != a && CLAIMABLE(a))
 
 inline claim(a) {
@@ -108,10 +106,10 @@ inline claimLate(a) {
 	fi
 }
 
-/* The source stores the new membership first. The other survivor copies the source's log, and only for the attempt that it left for. */
+/* The source stores the new membership first. The other survivor follows, and only for the attempt that it left for. Neither log changes. */
 #define AWAITS(p, a) (disk[p].attempt == a && disk[p].phase != ABORTED && disk[p].count == try[a].count && TRUSTED(p))
-#define CAN_COPY(p, a) (TALK(p, try[a].source) && HAS(disk[try[a].source].log, try[a].stored))
-#define CAN_STORE(p, a) (try[a].permitted && AWAITS(p, a) && (try[a].stored -> CAN_COPY(p, a) : try[a].source == p))
+#define CAN_FOLLOW(p, a) (TALK(p, try[a].source) && disk[try[a].source].members == try[a].stored)
+#define CAN_STORE(p, a) (try[a].permitted && AWAITS(p, a) && (try[a].stored -> CAN_FOLLOW(p, a) : try[a].source == p))
 
 inline store(p, a) {
 	if
@@ -127,23 +125,24 @@ inline store(p, a) {
 	proc[p].trust = DISK_CURRENT;
 	disk[p].term = try[a].term + 1;
 	disk[p].voted = true;
-	disk[p].log = try[a].stored;
+	disk[p].log = (RULE(WHOLE_TAIL) -> disk[p].log : disk[p].commit);
 	disk[p].members = try[a].stored;
 	disk[p].count++;
 	disk[p].phase = TAKING_PART;
-	SAY(p)("stores the new membership as entry %d, after entry %d\n", try[a].stored, try[a].best)
+	SAY(p)("stores the new membership %d\n", try[a].stored)
 }
 
 /* A pair can commit nothing without both votes, so a survivor that has cast none may abort alone. */
 #define HAS_STORED(p, a) (disk[p].count > try[a].count)
 #define MAY_ABORT(p, a) (!HAS_STORED(p, a) || disk[p].term == try[a].term + 1 || !RULE(ABORT_BEFORE_VOTING))
 #define ALL_CAN_ABORT(a) (!try[a].stored && !(survivors[a] & gone))
+#define GIVEN_UP(a) (try[a].voided || try[a].voiding) /* the other survivor learns of it from a hello */
 #define CAN_ABORT(p, a) (disk[p].attempt == a && disk[p].phase != ABORTED && TRUSTED(p) && \
-	(try[a].voided || aborts && MAY_ABORT(p, a) && (RULE(ABORT_ALONE) || ALL_CAN_ABORT(a))))
+	(GIVEN_UP(a) || aborts && MAY_ABORT(p, a) && (RULE(ABORT_ALONE) || ALL_CAN_ABORT(a))))
 
 inline abort(p, a) {
 	SAY(p)("aborts attempt %d\n", a);
-	aborts = aborts - !try[a].voided;
+	aborts = aborts - !GIVEN_UP(a);
 	try[a].voiding = !try[a].voided;
 	follow(p);
 	if
@@ -152,8 +151,6 @@ inline abort(p, a) {
 		if
 		:: HAS_STORED(p, a) ->
 			disk[p].count--;
-			disk[p].log = try[a].best;
-			disk[p].commit = (HAS(try[a].best, disk[p].commit) -> disk[p].commit : try[a].best);
 			disk[p].members = entry[disk[p].commit].change
 		:: else
 		fi;

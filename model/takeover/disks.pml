@@ -70,8 +70,9 @@ inline hear(p, q) {
  * the disk. It takes the serial number that a void from before this start may be on its way into.
  */
 #define UNFINISHED(p) (disk[p].attempt && (!try[disk[p].attempt].stored || !HAS(disk[p].commit, try[disk[p].attempt].stored)))
-#define CHAIN_AGREES(p) (claims == disk[p].count && !(UNFINISHED(p) && try[disk[p].attempt].voided))
-#define NEEDS_VAULT(p) (!mated[p] && RULE(MATE_OR_VAULT) || UNFINISHED(p) && RULE(RECHECK_THE_CLAIM))
+#define CHAIN_AGREES(p) (ANSWERS && claims == disk[p].count)
+#define NEEDS_VAULT(p) (!mated[p] && RULE(MATE_OR_VAULT))
+#define HEARD_ALL(p) (proc[p].trust == DISK_UNSURE && heard[p] == PEERS(p) && (!UNFINISHED(p) || !RULE(RECHECK_THE_CLAIM)))
 
 inline recordStart(p) {
 	moveRecorded = moveRecorded || moved == p + 1;
@@ -97,7 +98,7 @@ inline takePart(p) {
 #define ENOUGH(p) (2 * (ones[heard[p] & ~hollow[p]] + 1) > N)
 #define UNCHANGED(log) (entry[log].voters == ALL || !RULE(ONLY_AMONG_FOUR))
 #define FURTHEST(p) (BEHIND(disk[p].log, floor[p]) -> floor[p] : disk[p].log)
-#define CAN_LEAP(p) (three && proc[p].trust == DISK_UNSURE && ENOUGH(p) && heard[p] != PEERS(p) && !disk[p].count && !disk[p].attempt)
+#define CAN_LEAP(p) (three && proc[p].trust == DISK_UNSURE && ENOUGH(p) && heard[p] != PEERS(p) && (PEERS(p) | 1 << p) == ALL && !UNFINISHED(p))
 #define CAN_GO_ON(p) (proc[p].trust == DISK_FENCING && (RULE(KEPT_BY_TWO) -> ENOUGH(p) : heard[p] == PEERS(p)) && \
 	UNCHANGED(floor[p]) && UNCHANGED(disk[p].log) && (CHAIN_AGREES(p) || !RULE(NO_LATER_CLAIM)) && \
 	(HAS(FURTHEST(p), shipped) || !RULE(REACH_THE_MARKS)))
@@ -157,8 +158,8 @@ inline wipe(p) {
 	STEP(moved == p + 1 && FAULTY(p) -> moved = 0; putBack(p); restart(p, DISK_CURRENT); stale = 1 << p; SAY(p)("is lost there, and the first process wakes\n")) \
 	STEP(vouches && proc[p].trust >= DISK_BEHIND && proc[p].trust <= DISK_FENCING && (vouches == VOUCH_BLIND || !IN(old, p)) -> \
 		restart(p, DISK_CURRENT); SAY(p)("is vouched for\n")) \
-	STEP(proc[p].trust == DISK_UNSURE && heard[p] == PEERS(p) && !NEEDS_VAULT(p) -> takePart(p)) \
-	STEP(proc[p].trust == DISK_UNSURE && heard[p] == PEERS(p) && NEEDS_VAULT(p) && CHAIN_AGREES(p) -> recordStart(p); takePart(p)) \
+	STEP(HEARD_ALL(p) && !NEEDS_VAULT(p) -> takePart(p)) \
+	STEP(HEARD_ALL(p) && NEEDS_VAULT(p) && CHAIN_AGREES(p) -> recordStart(p); takePart(p)) \
 	STEP(CAN_LEAP(p) -> leap(p)) \
 	STEP(CAN_GO_ON(p) -> ships = 0; if :: RULE(RECORD_THE_START) -> recordStart(p) :: else fi; takePart(p))
 

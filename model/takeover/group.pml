@@ -116,19 +116,27 @@ inline proposeChange(p, next) {
 }
 
 /* The first election after a takeover is outside the scenario's limit. It alone has a pre-vote, which elsewhere would only rule runs out. */
-#define JUST_TOOK_OVER(p) (disk[p].count && entry[disk[p].log].before == disk[p].log && disk[p].term == entry[disk[p].log].term)
+#define UNLOGGED(p) (disk[p].count && entry[disk[p].members].before == disk[p].members && disk[p].members && !HAS(disk[p].log, disk[p].members))
+#define JUST_TOOK_OVER(p) (UNLOGGED(p) && disk[p].term == entry[disk[p].members].term)
 #define PARTNER(p, q) (p != q % N && IN(VOTERS(p), q % N) && REACHES(p, q % N))
 #define WINS_PRE_VOTE(p) (ones[VOTERS(p)] == 1 || PARTNER(p, 0) || PARTNER(p, 1) || PARTNER(p, 2) || PARTNER(p, 3) || PARTNER(p, 4))
 #define CAN_CAMPAIGN(p) ((JUST_TOOK_OVER(p) -> WINS_PRE_VOTE(p) : elections && IN(candidates, p)) && proc[p].trust == DISK_CURRENT && IN_RAFT(p) && proc[p].role != LEADER && IN(VOTERS(p), p) && KNOWS_ID(p, p))
 
-/* A new leader's first entry counts as a payment. */
+/* A new leader's first entry counts as a payment. After a takeover it also puts the pair in the log. */
 inline countVotes(p) {
 	if
 	:: MAJORITY(proc[p].votes, VOTERS(p)) ->
-		check(NOTHING_LOST, !disk[p].count || entry[disk[p].log].before != disk[p].log || HAS(disk[p].log, acked) || HAS(acked, disk[p].log));
+		check(NOTHING_LOST, !UNLOGGED(p) || HAS(disk[p].log, acked));
 		proc[p].role = LEADER;
 		proc[p].votes = 0;
-		propose(p)
+		propose(p);
+		if
+		:: UNLOGGED(p) ->
+			entry[entries].path = entry[entries].path | 1 << disk[p].members;
+			entry[entries].change = disk[p].members;
+			entry[entries].voters = VOTERS(p)
+		:: else
+		fi
 	:: else
 	fi
 }
@@ -143,7 +151,9 @@ inline campaign(p) {
 	countVotes(p)
 }
 
-#define GRANTS(q, p) (!disk[q].voted && !BEHIND(disk[p].log, disk[q].log) && !BEHIND(disk[p].log, floor[q]))
+#define SHORTER(p, q) (entry[disk[p].log].length < entry[disk[q].log].length)
+#define LACKS(p, q) (UNLOGGED(q) && !RULE(BY_TERM_FIRST) -> SHORTER(p, q) : BEHIND(disk[p].log, disk[q].log) && (RULE(BOTH_LOGS) || !UNLOGGED(q)))
+#define GRANTS(q, p) (!disk[q].voted && !LACKS(p, q) && !BEHIND(disk[p].log, floor[q]))
 #define CAN_ASK(p, q) (proc[p].role == CANDIDATE && IN(VOTERS(p), q) && REACHES(p, q) && (disk[p].term > disk[q].term || disk[p].term == disk[q].term && GRANTS(q, p)))
 
 inline ask(p, q) {
@@ -207,9 +217,15 @@ inline applyChange(p) {
 	STEP(CAN_COMMIT(p, proc[p].match[q]) -> commitUpTo(p, proc[p].match[q])) \
 	STEP(IN(changeable, q) && CAN_CHANGE(p) && proc[q].trust != DISK_EMPTY && disk[q].count == disk[p].count -> proposeChange(p, VOTERS(p) ^ 1 << q))
 
+/* A leader ships to a new vault only after a read barrier. */
+#define FOLLOWS(p, q) ((p == q % N || disk[q % N].term <= disk[p].term && REACHES(p, q % N)) << q % N)
+#define CAN_SHIP(p) (emptied && proc[p].role == LEADER && entry[disk[p].commit].term == disk[p].term && \
+	MAJORITY(FOLLOWS(p, 0) | FOLLOWS(p, 1) | FOLLOWS(p, 2) | FOLLOWS(p, 3) | FOLLOWS(p, 4), VOTERS(p)))
+
 /* A change that keeps the voters marks a slot, or clears the mark. */
 #define RAFT(p) \
 	STEP(proc[p].role == LEADER && pays -> pays--; propose(p)) \
 	STEP(CAN_CHANGE(p) -> proposeChange(p, VOTERS(p))) \
+	STEP(CAN_SHIP(p) -> emptied = false; claims = (RULE(RESTATE_THE_CLAIMS) -> MAX(claims, disk[p].count) : claims); SAY(p)("ships to the new vault\n")) \
 	STEP(CAN_CAMPAIGN(p) -> campaign(p)) \
 	STEP(proc[p].role == LEADER && entry[disk[p].commit].change > disk[p].members -> applyChange(p))

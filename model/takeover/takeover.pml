@@ -17,7 +17,7 @@
 #define AS_DESIGNED 0          /* none is left out */
 #define LEAVE_FIRST 1          /* a survivor leaves the old group before it shows its log */
 #define LEAVE_DURABLY 2
-#define BOTH_LOGS 3
+#define BOTH_LOGS 3            /* the first election compares the logs, as any other does */
 #define BY_TERM_FIRST 4
 #define WHOLE_TAIL 5
 #define MEMBERS_SINCE 6        /* the survivors meet every majority of each membership since the last entry known to be committed */
@@ -38,7 +38,7 @@
 #define ABORT_ALONE 21         /* and not only both together, before either has stored the membership */
 #define VOID_THE_CLAIM 22
 #define VOID_EVEN_IF_ABSENT 23
-#define RECHECK_THE_CLAIM 24   /* a disk with no witness and an unfinished takeover asks the vault */
+#define RECHECK_THE_CLAIM 24   /* a disk with no witness and an unfinished takeover waits for a vouch */
 #define SAME_COUNT 25          /* replicas with different counts of takeovers ignore each other's Raft messages */
 #define MATE_OR_VAULT 26       /* a disk with no witness asks the vault, unless the other in its building is current */
 #define NOT_EMPTY 27           /* from here on, the rules for going on with three of four */
@@ -49,12 +49,17 @@
 #define ONLY_AMONG_FOUR 32
 #define KEPT_BY_TWO 33         /* the placement settles on two peers */
 #define REACH_THE_MARKS 34     /* one of the three logs has all that the vault has */
+#define RESTATE_THE_CLAIMS 35  /* a leader writes its claims to a new vault before it ships there */
+#define EMPTY_IS_SILENT 36     /* and until then that vault gives no answer */
 
 byte shipped;  /* the last entry that the vault had before any claim, or any start of three of four */
 byte asked[N]; /* the change that would admit a wiped replica */
 byte moved;    /* the replica, from 1, that runs on a copy while its first process is cut off */
 byte gone;     /* the replicas that have burnt */
 byte ships;
+byte vaults;   /* how many more times the vault may be replaced by an empty one */
+bool emptied;  /* nothing has been shipped to it since */
+#define ANSWERS (!emptied || !RULE(EMPTY_IS_SILENT))
 bool begun;
 hidden byte goal, finishes, leaders;
 
@@ -84,7 +89,7 @@ inline begin() {
 		now.kills = readNumber("kills", 0), now.reboots = readNumber("reboots", 0), now.cuts = readNumber("cuts", 0);
 		now.rollbacks = readNumber("rollbacks", 0), now.copies = readNumber("copies", 0), atOnce = readNumber("atOnce", 1);
 		now.wipes = readNumber("wipes", 0), now.moves = readNumber("moves", 0), now.ships = readNumber("ships", 0);
-		now.aborts = readNumber("aborts", 0), now.losses = readNumber("losses", 0);
+		now.vaults = readNumber("vaults", 0), now.aborts = readNumber("aborts", 0), now.losses = readNumber("losses", 0);
 		three = readNumber("three", 0), vouches = readNumber("vouch", 0), word = readNumber("word", 0);
 		goal = readNumber("goal", 0), finishes = readNumber("finishes", 0);
 	}
@@ -145,6 +150,7 @@ active proctype world() {
 end:	do
 	VAULT(1) VAULT(2) VAULT(3)
 	STEP(ships && !claims && acked -> ships--; shipped = acked; printf("V has the log up to entry %d\n", shipped))
+	STEP(vaults -> vaults--; emptied = true; claims = 0; holder = 0; shipped = 0; moveRecorded = false; printf("V is replaced\n"))
 	STEP(cuts -> cutPower(); gone = burns; stop(burns))
 	STEP(!cuts && gone != burns -> gone = burns; stop(burns))
 	/* Every step uses up a limit or makes progress, so each run ends. It must not end stranded. */
