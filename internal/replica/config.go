@@ -102,9 +102,14 @@ type Options struct {
 
 // listed is raftgroup.Config's Listed.
 func (c *Config) listed() (listed, removed network.SlotSet) {
-	n := c.Network
+	o := c.site()
+	return o.Listed(), o.Removed()
+}
+
+// site is the outpost as the network file has it now.
+func (c *Config) site() *network.Outpost {
 	if c.Addresses != nil {
-		n = c.Addresses()
+		return &c.Addresses().Outposts[c.Home]
 	}
-	return n.Outposts[c.Home].Listed(), n.Outposts[c.Home].Removed()
+	return &c.Network.Outposts[c.Home]
 }

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
@@ -172,6 +173,14 @@ func (v *vaulting) readPart() func(uint64, transfer.Part, func([]byte)) {
 	return v.keeper.ReadPart
 }
 
+// amend gives raftgroup.Config's AmendVault.
+func (v *vaulting) amend() func(uint64, takeover.Amendment, func(error)) {
+	if v.keeper == nil {
+		return nil
+	}
+	return v.keeper.Amend
+}
+
 // wanted is raftgroup.Config's Shipped.
 func (v *vaulting) wanted() (index uint64, wanted bool) {
 	s := v.shipped.Load()
@@ -188,6 +197,7 @@ func (v *vaulting) View() vault.View {
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Filling: g.Holders.Filling != 0,
+		Takeovers: g.Takeovers,
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

@@ -19,6 +19,8 @@ func TestWhatTheLossOfABuildingDoes(t *testing.T) {
 		{"aab", 0, LossLoses},
 		{"abb", 0, LossSurvived},
 		{"aaa", 0, LossLoses},
+		{"aabb", 0, LossTakeover},
+		{"ab", 0, LossTakeover},
 		{"aabb", 0b0100, LossStops},
 		{"aabc", 0, LossStops},
 		{"aaabbb", 0, LossStops},

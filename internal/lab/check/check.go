@@ -49,6 +49,7 @@ const (
 	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit, and its home shows the last that was set
 	RuleRoster       Rule = "roster"          // an outpost has entries only between its join and its last, is not paid after a farewell, and leaves no money behind; every outpost knows who has joined and left
 	RuleRotation     Rule = "rotation"        // a replica uses only keys that a rotation asked for, never goes back, and in the end has each rotation that succeeded
+	RuleOneSide      Rule = "one-side"        // an outpost's replicas have all been through the same takeovers, or the first of them
 	RuleReplicas     Rule = "replicas"        // an outpost's members are those that its operator chose, but for the one that is being added or removed
 	RuleDetails      Rule = "details"         // a payee sees exactly the payer's details, or is told that they are pending or lost; they arrive in the end, are lost only with their key, and reach no third outpost
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does

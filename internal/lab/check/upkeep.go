@@ -21,6 +21,8 @@ type upkeep struct {
 	// members are the replicas from the log index since on, and wanted is what a change makes of them. Both are 0 before any change.
 	members, wanted network.SlotSet
 	since           uint64
+	// takeovers is the longest list that any replica has shown.
+	takeovers []uint64
 }
 
 // ShownReplica is what a running replica says of itself.
@@ -28,6 +30,8 @@ type ShownReplica struct {
 	Keys    Keys
 	Members network.SlotSet
 	Applied uint64
+	// Takeovers tells apart those that its group has finished, the oldest first.
+	Takeovers []uint64
 	// Calm means that all faults have ended, and that the replica has caught up.
 	Calm bool
 }
@@ -70,8 +74,15 @@ func (c *Checker) ChangedReplicas(home entry.Outpost, applied uint64) {
 // SawReplica judges a replica's keys and its list of members.
 func (c *Checker) SawReplica(home entry.Outpost, slot network.Slot, shown ShownReplica) {
 	var u upkeep
-	c.editUpkeep(home, func(now *upkeep) { u = *now })
+	c.editUpkeep(home, func(now *upkeep) {
+		if u = *now; len(shown.Takeovers) > len(u.takeovers) {
+			now.takeovers = shown.Takeovers
+		}
+	})
 	name := c.network.ReplicaName(home, slot)
+	if both := min(len(u.takeovers), len(shown.Takeovers)); !slices.Equal(u.takeovers[:both], shown.Takeovers[:both]) || shown.Calm && both < len(u.takeovers) {
+		c.Fail(RuleOneSide, "%s has been through the takeovers %x, and another replica through %x", name, shown.Takeovers, u.takeovers)
+	}
 	switch {
 	case shown.Keys != Keys{} && !slices.Contains(u.rotations, shown.Keys):
 		c.Fail(RuleRotation, "%s has the keys %+v, which no rotation asked for", name, shown.Keys)

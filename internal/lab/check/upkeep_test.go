@@ -41,3 +41,21 @@ func TestRotationsAndChangesOfReplicas(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyOneSideTakesOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		shown ShownReplica
+		fails bool
+	}{
+		"the old pair":             {ShownReplica{}, false},
+		"a later takeover":         {ShownReplica{Takeovers: []uint64{7, 8}}, false},
+		"the other side's":         {ShownReplica{Takeovers: []uint64{8}}, true},
+		"the old pair, at the end": {ShownReplica{Calm: true}, true},
+	} {
+		checker := New(network.Reference())
+		checker.SawReplica(0, 0, ShownReplica{Takeovers: []uint64{7}})
+		if checker.SawReplica(0, 2, c.shown); (len(checker.Findings()) > 0) != c.fails {
+			t.Errorf("%s: %v", name, checker.Findings())
+		}
+	}
+}

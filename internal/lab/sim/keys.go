@@ -26,7 +26,11 @@ func (k *keyFiles) save(known keyring.Known) error {
 // showUpkeep shows the checker a running replica's keys and members.
 func (m *Machine) showUpkeep(calm bool) {
 	keys, group := m.Replica.Keys().View(), m.Replica.Standing()
+	var takeovers []uint64
+	for _, claim := range group.Takeovers {
+		takeovers = append(takeovers, claim.ID())
+	}
 	m.w.Checker.SawReplica(m.Home, m.Slot, check.ShownReplica{
-		Keys: check.Keys{InUse: uint32(keys.InUse), Oldest: uint32(keys.Oldest)}, Members: group.Members, Applied: group.Applied, Calm: calm,
+		Keys: check.Keys{InUse: uint32(keys.InUse), Oldest: uint32(keys.Oldest)}, Members: group.Members, Applied: group.Applied, Calm: calm, Takeovers: takeovers,
 	})
 }

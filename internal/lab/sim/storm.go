@@ -25,6 +25,8 @@ type Storm struct {
 	resizing map[entry.Outpost]bool
 	// old has batches from before the first fault.
 	old []*ledger.Batch
+	// halved has those that may be down to one building, which can spare no disk.
+	halved entry.Outposts
 	// beforeFinish, if set, runs once all is healed.
 	beforeFinish func()
 }
@@ -132,7 +134,7 @@ func (s *Storm) mayHarm(m *Machine) bool {
 	if s.resizing[m.Home] {
 		size--
 	}
-	return others < (size-1)/2
+	return others < (size-1)/2 && !s.halved.Has(m.Home)
 }
 
 func (s *Storm) noteHarm(m *Machine, latent bool) {

@@ -128,10 +128,16 @@ func (t *mount) inject(op errorfs.Op) error {
 	return nil
 }
 
-func (t *mount) Put(name string, data []byte) error {
+func (t *mount) Put(name string, data []byte) error { return t.write(vault.Store.Put, name, data) }
+
+func (t *mount) Create(name string, data []byte) error {
+	return t.write(vault.Store.Create, name, data)
+}
+
+func (t *mount) write(put func(vault.Store, string, []byte) error, name string, data []byte) error {
 	w := t.m.w
 	v, store := t.reach()
-	if err := store.Put(name, data); err != nil {
+	if err := put(store, name, data); err != nil {
 		return err
 	}
 	if v.onPut != nil {

@@ -59,11 +59,17 @@ func (v faultyVault) reach() vault.Store {
 	return v.Store
 }
 
-func (v faultyVault) Put(name string, data []byte) error {
+func (v faultyVault) Put(name string, data []byte) error { return v.write(vault.Store.Put, name, data) }
+
+func (v faultyVault) Create(name string, data []byte) error {
+	return v.write(vault.Store.Create, name, data)
+}
+
+func (v faultyVault) write(put func(vault.Store, string, []byte) error, name string, data []byte) error {
 	if v.host.faults.Load().Vault == folder.VaultFull {
 		return fmt.Errorf("write to %s: %w (an emulated fault)", v, syscall.ENOSPC)
 	}
-	return v.reach().Put(name, data)
+	return put(v.reach(), name, data)
 }
 
 func (v faultyVault) Get(name string) ([]byte, error) { return v.reach().Get(name) }

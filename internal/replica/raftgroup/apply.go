@@ -107,7 +107,7 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 		}
 	})
 	r.watchdog.stalled = r.watchdog.stalled && r.dispatched.Index < r.lastIndex
-	if r.leading() && r.dispatched.Term == r.state.Term && r.members().durable() && !r.watchdog.stalled {
+	if r.leading() && r.dispatched.Term == r.state.Term && r.members().durable() && !r.watchdog.stalled && r.g.takeover.pair == nil {
 		r.setLeaderTerm(r.state.Term)
 	} else {
 		r.setLeaderTerm(0)

@@ -21,12 +21,8 @@ import (
 
 // LineageOf gives the lineage of a replica's folder. A copy that Export or a Layer made has none.
 func LineageOf(fs vfs.FS, dir string) (uint64, error) {
-	f := folder{fs, dir}
-	in, err := f.read(f.path(identityName))
-	if err != nil {
-		return 0, err
-	}
-	return in.Uint(), nil
+	id, err := folder{fs, dir}.readAnyIdentity()
+	return id.lineage, err
 }
 
 // ReadPart gives what a stopped replica's folder has of part of a file, right or wrong.
@@ -68,7 +64,7 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 			err = errors.Join(err, h.Close())
 		}
 	}()
-	before, _ := f.read(f.path(identityName))
+	before, _ := f.readAnyIdentity()
 	description, err := fs.Open(f.path(snapshotName))
 	if err != nil {
 		return nil, err
@@ -95,8 +91,8 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 		}
 		h.Files = append(h.Files, HeldFile{file, content})
 	}
-	if after, _ := f.read(f.path(identityName)); len(after.Rest) > 0 && string(after.Rest) == string(before.Rest) {
-		h.Origin = string(wire.Uint(after.Rest, s.generation))
+	if after, err := f.readAnyIdentity(); err == nil && string(after.name()) == string(before.name()) {
+		h.Origin = string(wire.Uint(after.name(), s.generation))
 	}
 	return h, nil
 }

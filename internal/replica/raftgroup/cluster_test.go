@@ -56,6 +56,9 @@ type cluster struct {
 	outdated bool
 	// unsummed says that it is from before format 7, so that snapshots have no sums for extents.
 	unsummed bool
+	// buildings, if set, has a letter for each slot, and vault is nil unless the group has one.
+	buildings string
+	vault     *vault
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -215,6 +218,7 @@ func (c *cluster) tryStart(n *node) error {
 		FoundedBeforeLeaps: c.outdated,
 		SumsExtents:        func() bool { return !c.unsummed },
 		Transport:          transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
+		Buildings: func() []network.SlotSet { return c.buildingsAt(n) }, AmendVault: c.amendVault(n, process),
 		Space: c.space, Spare: func() int64 { return c.spareAt(n) },
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {

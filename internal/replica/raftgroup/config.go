@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -154,6 +155,8 @@ type Config struct {
 	// VaultHolds, if set, is Holders.Vault. Buildings, if set, gives the slots of each building. Neither may block.
 	VaultHolds func() bool
 	Buildings  func() []network.SlotSet
+	// AmendVault is nil if the outpost has no vault. It must call done once, on any goroutine, and must not block.
+	AmendVault func(lineage uint64, a takeover.Amendment, done func(error))
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

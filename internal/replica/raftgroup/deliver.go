@@ -49,14 +49,15 @@ func (g *Group) receive(from network.Slot, e envelope) error {
 		return g.onTerms(e)
 	case e.kind == kindAskPart || e.kind == kindPart:
 		return g.mender.receive(from, e)
-	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
-		return nil
+	case r == nil || r.node == nil:
+	case (e.kind == kindRaft || e.kind == kindSynced) && (e.lineage != r.circled() || !g.takeover.TakesPart()):
 	case e.kind == kindRaft:
 		return r.onPlacedMessage(from, e.body)
-	case e.kind == kindAskTerms:
-		r.tellTerms(from)
 	case e.kind == kindSynced:
 		return r.onSynced(e.body)
+	case e.lineage != r.identity.lineage:
+	case e.kind == kindAskTerms:
+		r.tellTerms(from)
 	case e.kind == kindChunk && r.logPaused(g.config.Slot):
 	case e.kind != kindForward:
 		r.onTransfer(from, e)

@@ -6,13 +6,13 @@ import "meridian.example/meridian/internal/base/network"
 // Unlike gossip, it passes only between replicas of one lineage whose machines are open.
 func (g *Group) SendDigest(slot network.Slot, data []byte) {
 	if r := g.serving.Load(); r != nil && g.isPeer(slot) {
-		g.config.Transport.Send(slot, LaneControl, append(newEnvelope(kindDigest, r.identity.lineage, len(data)), data...))
+		g.config.Transport.Send(slot, LaneControl, append(newEnvelope(kindDigest, r.circled(), len(data)), data...))
 	}
 }
 
 // receiveDigest runs in Deliver, since acknowledgements wait for it.
 func (g *Group) receiveDigest(from network.Slot, e envelope) {
-	if r := g.serving.Load(); r != nil && e.lineage == r.identity.lineage && g.config.OnDigest != nil {
+	if r := g.serving.Load(); r != nil && e.lineage == r.circled() && g.config.OnDigest != nil {
 		g.config.OnDigest(from, e.body)
 	}
 }

@@ -68,7 +68,7 @@ func (r *replica) announceSynced() {
 		if c.told[slot] = last; c.announced.Less(last) {
 			c.announced = last
 		}
-		r.g.config.Transport.Send(slot, LaneControl, wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index))
+		r.g.config.Transport.Send(slot, LaneControl, wire.Uint(wire.Uint(newEnvelope(kindSynced, r.circled(), 16), last.Term), last.Index))
 	}
 }
 

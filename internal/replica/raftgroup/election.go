@@ -135,7 +135,7 @@ func (r *replica) campaignSoon(turns int) {
 
 func (r *replica) mayCampaign() bool {
 	g := r.g
-	return g.trust.Current() && !r.writing && g.ticks >= r.election.handOverUntil && !r.standsAside(g.config.Slot) &&
+	return g.trust.Current() && g.takeover.TakesPart() && !r.writing && g.ticks >= r.election.handOverUntil && !r.standsAside(g.config.Slot) &&
 		(!g.verdicts[g.config.Slot].Sick() || g.ticks-g.leaderSeenAt >= sickTicks) &&
 		r.log.Bytes(g.applied.Load(), r.state.Commit) <= maxReplayBytes
 }

@@ -1,5 +1,7 @@
 package raftgroup
 
+import "meridian.example/meridian/internal/replica/raftgroup/takeover"
+
 // IsRaftMessage tells Raft's own messages from heartbeats and the rest.
 func IsRaftMessage(msg []byte) bool {
 	e, _ := openEnvelope(msg)
@@ -11,3 +13,6 @@ func IsChunk(msg []byte) bool {
 	e, _ := openEnvelope(msg)
 	return e.kind == kindChunk
 }
+
+// TakeoverPhase is the phase that the disk has. It is for a simulation, which has one thread.
+func (g *Group) TakeoverPhase() takeover.Phase { return g.takeover.Record().Phase }

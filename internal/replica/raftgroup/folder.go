@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	extentsVersion = 3
 	// coldVersion is that of one that says which files are cold.
 	coldVersion = 4
+
+	// takeoversVersion is that of an identity that has a takeover.Record. A release that would ignore the record can't open it.
+	takeoversVersion = 2
 
 	identityName   = "identity"
 	snapshotName   = "snapshot"
@@ -57,6 +61,8 @@ type identity struct {
 	lineage  uint64
 	id       uint64
 	replicas int
+	// takeovers is as of when the folder was opened or written.
+	takeovers takeover.Record
 }
 
 // Format makes the folder of a founding member. It is for a new outpost only, all of whose
@@ -90,7 +96,31 @@ func (f folder) format(id identity) error {
 }
 
 func (f folder) writeIdentity(id identity) error {
-	return disk.WriteFile(f.fs, f.path(identityName), folderVersion, wire.Uint(wire.Uint(wire.Uint(nil, id.lineage), id.id), id.replicas))
+	if id.takeovers.IsZero() {
+		return disk.WriteFile(f.fs, f.path(identityName), folderVersion, id.name())
+	}
+	return disk.WriteFile(f.fs, f.path(identityName), takeoversVersion, id.takeovers.Append(id.name()))
+}
+
+// name is the part that never changes.
+func (id identity) name() []byte {
+	return wire.Uint(wire.Uint(wire.Uint(nil, id.lineage), id.id), id.replicas)
+}
+
+// readAnyIdentity gives that of any slot.
+func (f folder) readAnyIdentity() (identity, error) {
+	version, in, err := f.readUpTo(f.path(identityName), takeoversVersion)
+	if err != nil {
+		return identity{}, err
+	}
+	id := identity{lineage: in.Uint(), id: in.Uint(), replicas: int(in.Below(maxReplicas + 1))}
+	if version >= takeoversVersion {
+		id.takeovers = takeover.ReadRecord(&in)
+	}
+	if in.Close() != nil {
+		return id, disk.Corruptf("%s is malformed", f.path(identityName))
+	}
+	return id, nil
 }
 
 func (f folder) read(path string) (wire.Reader, error) {
@@ -121,15 +151,11 @@ func (dir emptyFolder) Error() string { return string(dir) + " has no data yet" 
 func (emptyFolder) Unwrap() error     { return disk.ErrCorrupt }
 
 func (f folder) readIdentity(slot network.Slot) (identity, error) {
-	in, err := f.read(f.path(identityName))
+	id, err := f.readAnyIdentity()
 	if err != nil && !f.has(identityName) && !f.has(snapshotName) && !f.has(logName) {
 		return identity{}, emptyFolder(f.dir)
 	} else if err != nil {
 		return identity{}, err
-	}
-	id := identity{lineage: in.Uint(), id: in.Uint(), replicas: int(in.Below(maxReplicas + 1))}
-	if in.Close() != nil {
-		return id, disk.Corruptf("%s is malformed", f.path(identityName))
 	}
 	if slotOf(id.id) != slot {
 		return id, fmt.Errorf("%s holds the data of slot %d, not slot %d; use this replica's own data, or an empty folder",

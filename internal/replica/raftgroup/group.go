@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
 const (
@@ -60,6 +61,7 @@ type Group struct {
 	cold         *coldFiles
 	stake        stake
 	trust        *disktrust.Machine
+	takeover     *takingOver
 	unsure       unsurePeers
 	peers        []peer
 	hellos       uint64
@@ -102,6 +104,7 @@ func Start(c Config) (*Group, error) {
 		peers: make([]peer, network.MaxReplicas), trust: disktrust.New(c.Slot, c.Runtime.Uint64),
 		figures: &health.Figures{}, verdicts: make([]health.Verdict, network.MaxReplicas), judge: health.NewJudge(network.MaxReplicas),
 	}
+	g.takeover = &takingOver{Machine: takeover.New(c.Slot, c.Runtime.Uint64), g: g}
 	g.mender = &mender{g: g, awaited: map[uint64]func([]byte){}}
 	g.cold = newColdFiles(g)
 	c.Monitor.Watch(LoopName, g.raftLoop, health.Payments)
@@ -163,6 +166,7 @@ func (g *Group) onTick() {
 	if r := g.replica; r != nil && r.node != nil {
 		r.onTick()
 	}
+	g.takeover.advance()
 	g.publish()
 }
 

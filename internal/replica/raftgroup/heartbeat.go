@@ -85,7 +85,7 @@ func (g *Group) sendHeartbeat(slot network.Slot, about []byte) {
 }
 
 func (g *Group) onAbout(from network.Slot, about []byte) {
-	if len(about) > 0 && g.config.OnAbout != nil {
+	if len(about) > 0 && g.config.OnAbout != nil && !g.peers[from].estranged {
 		g.config.OnAbout(from, about)
 	}
 }
@@ -103,7 +103,7 @@ func (g *Group) onHeartbeat(from network.Slot, e envelope) error {
 	if p.rivalHellos == rivalHellos {
 		g.onAbout(from, about)
 	}
-	if err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
+	if err != nil || p.estranged || p.hello.run == was.run && p.hello.serial == was.serial {
 		return err
 	}
 	figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -62,6 +63,10 @@ type hello struct {
 	removed network.SlotSet
 	// lacking is the bytes of cold files that it has yet to fetch. It is left out if there are none, as there can't be before format 7.
 	lacking uint64
+	// takeovers is its record, fence a term that the receiver must store, and steady the answer to the receiver's fence. They are left out if all are zero.
+	takeovers takeover.Record
+	fence     uint64
+	steady    network.SlotSet
 }
 
 // votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
@@ -81,11 +86,15 @@ func (h *hello) append(dst []byte) []byte {
 	dst = h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
 	dst = wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
-	if h.removed != 0 || h.lacking != 0 {
+	halves := !h.takeovers.IsZero() || h.fence != 0 || h.steady != 0
+	if h.removed != 0 || h.lacking != 0 || halves {
 		dst = wire.Uint(dst, uint64(h.removed))
 	}
-	if h.lacking != 0 {
+	if h.lacking != 0 || halves {
 		dst = wire.Uint(dst, h.lacking)
+	}
+	if halves {
+		dst = wire.Uint(wire.Uint(h.takeovers.Append(dst), h.fence), h.steady)
 	}
 	return dst
 }
@@ -106,6 +115,9 @@ func decodeHello(body []byte) (hello, error) {
 	if len(in.Rest) > 0 {
 		h.lacking = in.Uint()
 	}
+	if len(in.Rest) > 0 {
+		h.takeovers, h.fence, h.steady = takeover.ReadRecord(&in), in.Uint(), network.SlotSet(in.Below(1<<network.MaxReplicas))
+	}
 	return h, in.Close()
 }
 
@@ -122,6 +134,8 @@ type peer struct {
 	echo uint64
 	// refusal is why the peer's last message was refused.
 	refusal string
+	// estranged says that its last hello was from another circle of takeovers, and so was not heard.
+	estranged bool
 	// figures is nil if its current run has sent none.
 	figures *health.Figures
 	path    health.Path
@@ -165,7 +179,12 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	g.hellos++
 	h = hello{run: g.trust.Run(), serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
 	switch r := g.replica; {
+	case r != nil && g.takeover.Unconfirmed():
+		return h, 0, false
 	case r != nil:
+		if h.takeovers, h.fence = *g.takeover.Record(), g.trust.Fence(); p.hello.fence != 0 {
+			h.steady = r.steady()
+		}
 		h.standing = g.trust.Standing()
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
@@ -183,6 +202,7 @@ func (g *Group) helloTo(slot network.Slot) (h hello, lineage uint64, ok bool) {
 	case g.speaksFromRemains(p):
 		end := g.remains.end
 		lineage, h.id, h.term, h.last, h.placements = end.Lineage, end.ID, end.Term, end.last(), g.remains.placements
+		h.takeovers = *g.takeover.Record()
 		h.echo, h.standing, h.members = p.hello.run, disktrust.Unsure, p.hello.members // it knows no later members
 	default:
 		return h, 0, false
@@ -206,6 +226,8 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	case r != nil && e.lineage != r.identity.lineage:
 		return errors.New("the two have the data of different groups; keep the group that is serving, or else the one that was last restored from a backup, or " +
 			"whose data is from here; move the other's data folder aside, and delete nothing")
+	case g.takeover.estranges(from, &h):
+		return nil
 	}
 	if h.run == p.hello.run && h.serial <= p.hello.serial {
 		return nil
@@ -217,7 +239,7 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 	if isNew || h.ticket != p.hello.ticket {
 		p.since = g.ticks
 	}
-	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
+	p.hello, p.lineage, p.upUntil, p.refusal, p.estranged = h, e.lineage, g.ticks+upTicks, "", false
 	if p.fetchingUntil = 0; r != nil && h.commit.Index < r.log.Base().Index {
 		p.fetchingUntil = g.ticks + fetchingTicks
 	}
@@ -237,6 +259,7 @@ func (g *Group) onHello(from network.Slot, e envelope) error {
 			r.noteUnsure(from)
 		}
 		r.learnCommit(&h)
+		r.reachTerm(h.fence) // the echo then waits until that is on disk
 		r.echo(from)
 		r.outdateOldCampaigns(from)
 		if h.standing == disktrust.Empty && r.leading() && g.ticks-p.since >= steadyTicks {

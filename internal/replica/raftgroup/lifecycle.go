@@ -63,6 +63,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 // begin puts a loaded replica to work.
 func (g *Group) begin(r *replica, snap *Snapshot) {
 	g.replica, g.rejoin = r, nil
+	g.takeover.open(r)
 	r.resumeTrust()
 	dir, index := g.folder.state(r.generation), r.snapshot.Index
 	r.onMachine(func() error {

@@ -165,7 +165,16 @@ type configuration struct {
 	members members
 }
 
-func (r *replica) members() members { return r.configurations[len(r.configurations)-1].members }
+// members are those that the replica counts.
+func (r *replica) members() members {
+	if pair := r.g.takeover.pair; pair != nil {
+		return pair
+	}
+	return r.loggedMembers()
+}
+
+// loggedMembers differ from them only during a takeover.
+func (r *replica) loggedMembers() members { return r.configurations[len(r.configurations)-1].members }
 
 func (r *replica) isLearner() bool {
 	own := r.members().at(r.g.config.Slot)
@@ -185,23 +194,51 @@ func (r *replica) configurationAt(index uint64) int {
 // ignores the proposal unless every earlier change has been applied, so a change never takes
 // effect on top of members other than those it was computed from.
 func (r *replica) proposeMember(m member) {
+	if r.g.takeover.pair == nil {
+		r.proposeMembers(m, r.members().with(m))
+	}
+}
+
+// proposeMembers proposes some members, of which Raft is told one.
+func (r *replica) proposeMembers(m member, next members) {
 	if r.g.ticks < r.nextChange {
 		return
 	}
 	r.nextChange = r.g.ticks + changeTicks
 	change := m.change()
-	change.Context = r.members().with(m).append(nil)
+	change.Context = next.append(nil)
 	_ = r.node.ProposeConfChange(change) // the caller retries until the members change
 }
 
-func (r *replica) applyMembers(e *pb.Entry) error {
+func membersIn(e *pb.Entry) (members, error) {
 	var change pb.ConfChange
 	err := proto.Unmarshal(e.Data, &change)
 	in := wire.Reader{Rest: change.Context}
-	was, next := r.members(), readMembers(&in)
+	next := readMembers(&in)
 	if err != nil || in.Close() != nil || next.voters() == 0 {
-		return disk.Corruptf("entry %d is no change of members", e.GetIndex())
+		return nil, disk.Corruptf("entry %d is no change of members", e.GetIndex())
 	}
+	return next, nil
+}
+
+func (r *replica) applyMembers(e *pb.Entry) error {
+	next, err := membersIn(e)
+	if err != nil {
+		return err
+	}
+	counted, was := r.members(), r.loggedMembers()
+	r.configurations = append(r.configurations, configuration{e.GetIndex(), next})
+	r.g.takeover.noteChange(e)
+	r.tellRaft(counted, r.members())
+	if !was.plain() || !next.plain() {
+		r.noteSeats()
+	}
+	r.g.publish()
+	return nil
+}
+
+// tellRaft gives Raft a change of members.
+func (r *replica) tellRaft(was, next members) {
 	// Voters go first, since Raft must never be left with none.
 	for _, learners := range []bool{false, true} {
 		for slot := range network.Slot(max(len(was), len(next))) {
@@ -213,15 +250,9 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 			if m.id != was.at(slot).id {
 				r.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(was.at(slot).id)})
 			}
-			r.g.log.Info("members changed", "slot", slot, "id", m.id, "learner", m.learner, "vacant", m.vacant, "index", e.GetIndex())
+			r.g.log.Info("members changed", "slot", slot, "id", m.id, "learner", m.learner, "vacant", m.vacant, "index", r.configurations[len(r.configurations)-1].from)
 		}
 	}
-	r.configurations = append(r.configurations, configuration{e.GetIndex(), next})
-	if !was.plain() || !next.plain() {
-		r.noteSeats()
-	}
-	r.g.publish()
-	return nil
 }
 
 // noteSeats adds the latest members' seats to the placements.

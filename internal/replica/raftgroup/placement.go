@@ -18,7 +18,7 @@ func (r *replica) resumeTrust() {
 	r.placements.queued = r.placements.kept
 	r.keepPlacements()
 	// The snapshot is ahead of the placements after a restore, or if it was saved just before a crash.
-	if stored, ok := disktrust.SeatsIn(r.g.trust.Known()); (ok || !r.members().plain()) && stored != r.members().seats() {
+	if stored, ok := disktrust.SeatsIn(r.g.trust.Known()); (ok || !r.loggedMembers().plain()) && stored != r.loggedMembers().seats() {
 		r.noteSeats()
 	}
 }
@@ -45,11 +45,11 @@ func (r *replica) keepPlacements() {
 	}
 }
 
-// inheritPlacements gives a rejoining replica what the group of that lineage knows, once it has heard enough of it.
-func (g *Group) inheritPlacements(lineage uint64, ms members) bool {
+// inheritPlacements gives a rejoining replica what the group of that lineage and circle knows, once it has heard enough of it.
+func (g *Group) inheritPlacements(lineage, circle uint64, ms members) bool {
 	view := disktrust.Group{Seats: ms.seats()}
 	for slot := range network.Slotted(g.peers) {
-		if p := &g.peers[slot]; p.lineage == lineage {
+		if p := &g.peers[slot]; p.lineage == lineage && p.hello.takeovers.Claims.Circle() == circle {
 			view.Peers[slot] = p.hello.report(slot)
 		}
 	}

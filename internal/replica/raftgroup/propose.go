@@ -64,7 +64,7 @@ func (g *Group) takeProposals() {
 	batch, r := g.proposals.take(), g.replica
 	switch {
 	case len(batch) == 0:
-	case !g.hasMajority():
+	case !g.hasMajority() || g.takeover.pair != nil:
 		for _, p := range batch {
 			g.refuse(p, ErrNoMajority)
 		}

@@ -45,6 +45,16 @@ func TestRandomFaultsBetweenBuildings(t *testing.T) {
 	}
 }
 
+// TestRandomFaultsAmongAnEvenNumber is the same for groups that are split between buildings.
+func TestRandomFaultsAmongAnEvenNumber(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			storm(splitCluster(t, seed, []string{"aabb", "ab", "aabb", "aabbcc"}[seed%4]))
+		})
+	}
+}
+
 // Two rebooted replicas each leap, and one has missed the other's promotion.
 func TestReplicasThatHaveEachLeaptElectALeader(t *testing.T) { runStorm(t, 1213) }
 

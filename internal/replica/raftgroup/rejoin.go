@@ -20,6 +20,7 @@ func (g *Group) startRejoin(cause error) {
 	g.unreadable, g.cold.closedFor = nil, nil
 	g.rejoin = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}
 	g.trust.GiveUp()
+	g.takeover.End(cause)
 	g.closeReplica(func() {})
 	g.sendHellos()
 }
@@ -30,12 +31,14 @@ func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	if ms == nil || g.rejoin.admitted || g.forked() {
 		return
 	}
+	claims := g.peers[from].hello.takeovers.Finished()
 	judged, keep := g.judgeStake(from)
-	if !judged || ms.at(g.config.Slot).ticket != g.rejoin.ticket || ms[g.config.Slot].vacant || !g.inheritPlacements(lineage, ms) {
+	if !judged || ms.at(g.config.Slot).ticket != g.rejoin.ticket || ms[g.config.Slot].vacant || !g.inheritPlacements(lineage, claims.Circle(), ms) {
 		return
 	}
 	g.rejoin.admitted, g.unreadable, g.stake = true, nil, stake{}
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
+	id.takeovers.Claims = claims
 	g.log.Info("admitted as a learner", "id", id.id)
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.trust.Known()}
 	g.reopen(func() error {

@@ -233,7 +233,7 @@ func (r *replica) onReady(ready raft.Ready) {
 }
 
 func (r *replica) send(m *pb.Message) {
-	if r.dropsWhilePaused(m) || answersMadeUpCommit(m) || r.withholds(m) {
+	if r.dropsWhilePaused(m) || answersMadeUpCommit(m) || r.withholds(m) || !r.g.takeover.TakesPart() {
 		return
 	}
 	lane := LaneControl
@@ -248,7 +248,7 @@ func (r *replica) send(m *pb.Message) {
 			m.Commit = nil
 		}
 	}
-	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, r.g.trust.Own(), m))
+	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.circled(), r.g.trust.Own(), m))
 }
 
 // step gives Raft a message. It ignores the error, since Raft refuses only messages from removed
@@ -323,6 +323,7 @@ func (r *replica) onTick() {
 				r.promote(slot, progress)
 			}
 		}
+		r.g.takeover.propose(r)
 		r.seatTheAbsent()
 		r.resize()
 		r.yieldIfSick()

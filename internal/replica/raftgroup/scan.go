@@ -103,11 +103,11 @@ func StateOf(fs vfs.FS, dir string, slot network.Slot) (state witness.DiskState,
 func SameReplica(fs vfs.FS, a, b string) bool {
 	var identities [2]string
 	for i, f := range []folder{{fs, a}, {fs, b}} {
-		in, err := f.read(f.path(identityName))
+		id, err := f.readAnyIdentity()
 		if err != nil {
 			return false
 		}
-		identities[i] = string(in.Rest)
+		identities[i] = string(id.name())
 	}
 	return identities[0] == identities[1]
 }

@@ -19,6 +19,8 @@ func (ms members) seats() (s disktrust.Seats) {
 // seats gives the newest that this replica knows. A group that has never changed its size has no such placement.
 func (g *Group) seats() disktrust.Seats {
 	switch noted, ok := disktrust.SeatsIn(g.trust.Known()); {
+	case g.replica != nil && g.takeover.pair != nil:
+		return g.takeover.pair.seats()
 	case ok:
 		return noted
 	case g.replica != nil:

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
 // electionTicks is how long an election may last before it counts as a lost majority.
@@ -54,6 +55,8 @@ type Status struct {
 	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
 	Health []health.Verdict
+	// Takeovers are those that the group has finished (R27).
+	Takeovers takeover.Claims
 	// Removed says that the replica is no longer a member.
 	Removed bool
 	// LogPaused says that the replica takes no entries, for lack of space.
@@ -86,7 +89,7 @@ func (g *Group) Status() Status {
 
 func (g *Group) hasMajority() bool {
 	r := g.replica
-	if r == nil || r.node == nil || !r.members().durable() || r.watchdog.stalled {
+	if r == nil || r.node == nil || !r.members().durable() || r.watchdog.stalled || !g.takeover.TakesPart() {
 		return false
 	}
 	if r.soft.Lead != raft.None && !r.leading() {
@@ -118,6 +121,9 @@ func (g *Group) publish() {
 			}
 		}
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
+		if s.Takeovers = g.takeover.Record().Claims; g.takeover.pair != nil {
+			s.Takeovers = g.takeover.Record().Finished()
+		}
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
 		r.usesReserve = r.usesReserve && !s.LogPaused && g.space(g.config.Slot) == SpaceCritical
 	} else if g.rejoin != nil {
@@ -133,7 +139,7 @@ func (g *Group) publish() {
 	if s.Removed = g.isRemoved(s); s.Removed && !g.status.Load().Removed {
 		g.log.Warn("this replica serves nothing", "because", whyRemoved)
 	}
-	s.Why = g.why(s)
+	s.Why = cmp.Or(g.takeover.why(), g.why(s))
 	for slot := range network.Slotted(g.peers) {
 		s.Up[slot], s.Apart[slot] = slot == g.config.Slot || g.isUp(slot), g.apart(slot)
 		if refusal := g.peers[slot].refusal; refusal != "" {

@@ -16,7 +16,7 @@ import (
 func (h *hello) report(slot network.Slot) disktrust.Report {
 	return disktrust.Report{
 		Echo: h.echo, Standing: h.standing, Term: h.term, Last: h.last, Leading: h.leading, Votes: h.votes(slot),
-		Placements: h.placements, Informed: h.informed,
+		Placements: h.placements, Informed: h.informed, Hears: network.SlotSet(h.hears), Steady: h.steady,
 	}
 }
 
@@ -51,7 +51,7 @@ func (r *replica) outdateOldCampaigns(slot network.Slot) {
 
 // updateTrust lets the replica do as much as what is known of its disk allows.
 func (g *Group) updateTrust() {
-	r, view := g.replica, disktrust.Group{Seats: g.seats(), Awaited: g.awaited()}
+	r, view := g.replica, disktrust.Group{Seats: g.seats(), Awaited: g.awaited(), Halves: g.takeover.halves(g.replica)}
 	for slot := range network.Slotted(g.peers) {
 		view.Peers[slot] = g.peers[slot].hello.report(slot)
 	}
@@ -59,6 +59,9 @@ func (g *Group) updateTrust() {
 	r.keepPlacements()
 	if step.SpendVote {
 		r.spendVote(step.Term)
+	}
+	if step.Start != nil {
+		g.takeover.recordStart(r, *step.Start)
 	}
 	if step.Join {
 		r.startRaft()
@@ -92,7 +95,9 @@ func (g *Group) Vouch(done func(error)) {
 		if g.trust.Vouch() {
 			g.log.Warn("an operator has vouched for the disk")
 			g.updateTrust()
-			r.hearNobody(g.trust.LeapFrom(r.state.Term), 0)
+			if record := g.takeover.Record(); r.state.Term != record.Term || record.Term == 0 { // or else it has just leapt, and may still abort
+				r.hearNobody(g.trust.LeapFrom(r.state.Term), 0)
+			}
 		}
 		r.queued.sync = true
 		r.queued.then = append(r.queued.then, func() {

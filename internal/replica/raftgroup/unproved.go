@@ -41,6 +41,9 @@ type tip struct {
 }
 
 func (r *replica) tip() tip {
+	if r.g.takeover.pair != nil { // whoever the pair elects has every committed entry, in spite of the leap
+		return tip{}
+	}
 	last := r.log.Last()
 	return tip{last, last == r.openedEnd && r.g.config.FoundedBeforeLeaps && !r.termsStored}
 }

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -14,6 +15,8 @@ type write struct {
 	entries []*pb.Entry
 	// sync asks for a record even if nothing in it is new.
 	sync bool
+	// takeovers, if set, is written before the record. So the witness exposes any disk that lacks it.
+	takeovers *takeover.Record
 	// responses are sent, and the functions in then are called, once the record is durable and the
 	// witness has recorded it.
 	responses []*pb.Message
@@ -80,6 +83,10 @@ func (r *replica) startWrite() {
 		var err error
 		if beginsEnd {
 			r.endFile, err = r.g.folder.openLogEnd(end)
+		}
+		if id := r.identity; err == nil && w.takeovers != nil {
+			id.takeovers = *w.takeovers
+			err = r.g.folder.writeIdentity(id)
 		}
 		if err == nil && record != nil {
 			err = r.writeRecord(record, after)

@@ -42,7 +42,19 @@ func (f *folder) String() string { return f.root }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
 
-func (f *folder) Put(name string, data []byte) error {
+func (f *folder) Put(name string, data []byte) error { return f.put(name, data, f.fs.Rename) }
+
+// Create makes a hard link, which unlike a rename fails if the name is taken, on NFS too.
+func (f *folder) Create(name string, data []byte) error {
+	return f.put(name, data, func(partial, to string) error {
+		if err := f.fs.Link(partial, to); err != nil {
+			return err
+		}
+		return f.fs.Remove(partial)
+	})
+}
+
+func (f *folder) put(name string, data []byte, place func(partial, to string) error) error {
 	if name == markerName {
 		if err := f.makeRoot(); err != nil {
 			return err
@@ -56,7 +68,7 @@ func (f *folder) Put(name string, data []byte) error {
 	partial := f.path(path.Join(partialDir, rand.Text()))
 	err := f.write(partial, data)
 	if err == nil {
-		err = f.fs.Rename(partial, f.path(name))
+		err = place(partial, f.path(name))
 	}
 	if err != nil {
 		f.durable.Clear() // somebody may have removed a sub-folder

@@ -145,14 +145,18 @@ func (g *guard) compare(j *job, e *evidence, agreed func(View)) {
 		case !v.Leading:
 			j.rest(retryEvery)
 		default:
-			if g.verdict.Swap(&why) == nil {
-				g.Log.Error("the disks are from the past, so the outpost halts", "because", why)
-				g.verified.Store(nil)
-				g.OnChange()
-			}
+			g.halt(why)
 			j.rest(0)
 		}
 	}))
+}
+
+func (g *guard) halt(why string) {
+	if g.verdict.Swap(&why) == nil {
+		g.Log.Error("the disks are from the past, so the outpost halts", "because", why)
+		g.verified.Store(nil)
+		g.OnChange()
+	}
 }
 
 // compareAsLeader is compare for a job that only the leader may go on with.

@@ -36,6 +36,11 @@ func (s interruptible) Put(name string, data []byte) error {
 	return err
 }
 
+func (s interruptible) Create(name string, data []byte) error {
+	_, err := unlessStopped(s.stop, func() (any, error) { return nil, s.Store.Create(name, data) })
+	return err
+}
+
 func (s interruptible) Get(name string) ([]byte, error) {
 	return unlessStopped(s.stop, func() ([]byte, error) { return s.Store.Get(name) })
 }

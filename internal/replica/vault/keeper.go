@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
 // Replica is what a Keeper needs of the replica that it runs in. Only HoldSnapshot may block.
@@ -51,6 +52,8 @@ type View struct {
 	Dropped bool
 	// Filling says that some replica has yet to fetch cold files.
 	Filling bool
+	// Takeovers are those that the group has finished (R27).
+	Takeovers takeover.Claims
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.

@@ -93,11 +93,15 @@ func (b *bucket) Put(name string, data []byte) error {
 			// Another call for the name was under way, such as an earlier attempt. S3 asks for a retry, which the client doesn't make.
 			conflicts++
 			time.Sleep(time.Duration(conflicts) * minio.DefaultRetryUnit)
+		case errors.Is(err, os.ErrExist):
+			return nil
 		default:
 			return err
 		}
 	}
 }
+
+func (b *bucket) Create(name string, data []byte) error { return b.put(name, data, false) }
 
 func (b *bucket) put(name string, data []byte, plain bool) error {
 	// A multipart upload drops the condition, and leaves its parts behind if the process dies.
@@ -111,7 +115,7 @@ func (b *bucket) put(name string, data []byte, plain bool) error {
 		// net/http may go on reading a body after its request has failed, so it gets a copy.
 		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(bytes.Clone(data)), int64(len(data)), options)
 		if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
-			return nil
+			return os.ErrExist
 		}
 		return err
 	})

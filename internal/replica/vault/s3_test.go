@@ -33,6 +33,8 @@ func checkServer(t *testing.T, server string) {
 		vaulttest.Contract(t, openBucket(t, "s3://vaults"+prefix+server))
 	}
 
+	vaulttest.CheckCreate(t, openBucket(t, "s3://vaults/mars"+server))
+
 	s := openBucket(t, "s3://vaults/many"+server)
 	var want []string
 	for i := range 1100 { // a listing's page has 1,000

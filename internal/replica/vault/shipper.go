@@ -129,6 +129,8 @@ func (s *shipper) begin(v *View) {
 		case !v.Ships:
 			s.rest(shipEvery)
 			return
+		case !s.restate(e, &v):
+			return
 		case !v.State.Ships(v.Lineage):
 			if lineage, err := e.beginning(&v); err != nil {
 				s.abort(err)

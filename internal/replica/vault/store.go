@@ -16,6 +16,9 @@ type Store interface {
 	// Put stores an object whole or not at all, and durably if it returns nil. It doesn't keep data.
 	// If the name exists, it may keep that object or replace it. Most objects are under 8 MiB, and none is over 128 MiB.
 	Put(name string, data []byte) error
+	// Create is Put for a small object whose name must be free. Otherwise it keeps what is there, and the error wraps os.ErrExist.
+	// That may be this call's own object, if an answer was lost. Some servers ignore the condition, so prove it first.
+	Create(name string, data []byte) error
 	// Get gives an object, or an error that wraps os.ErrNotExist.
 	Get(name string) ([]byte, error)
 	// Probe fails as Get would for an object that is missing, and otherwise reads next to none of it.
@@ -61,6 +64,7 @@ type broken struct {
 }
 
 func (b broken) Put(string, []byte) error                      { return b.err }
+func (b broken) Create(string, []byte) error                   { return b.err }
 func (b broken) Get(string) ([]byte, error)                    { return nil, b.err }
 func (b broken) Probe(string) error                            { return b.err }
 func (b broken) List(string, string, func()) ([]string, error) { return nil, b.err }

@@ -55,6 +55,11 @@ func (s *watchedStore) Put(name string, data []byte) error {
 	return s.Store.Put(name, data)
 }
 
+func (s *watchedStore) Create(name string, data []byte) error {
+	defer s.end(s.begin(false))
+	return s.Store.Create(name, data)
+}
+
 func (s *watchedStore) Get(name string) ([]byte, error) {
 	defer s.end(s.begin(name == markerName))
 	return s.Store.Get(name)

@@ -27,7 +27,11 @@ func CreateVault(root string, n *network.Network, home entry.Outpost) (*Vault, e
 		return nil, fmt.Errorf("the network file names no vault for %s; add a line such as vault = \"/mnt/vault/%[1]s\" to its [[outpost]], in each replica's folder", n.Name(home))
 	}
 	_, _, before := vault.Identify(store)
-	if _, err := vault.Create(store, vault.OwnerOf(n, home), vault.KindVault); err != nil {
+	v, err := vault.Create(store, vault.OwnerOf(n, home), vault.KindVault)
+	if o := n.Outposts[home]; err == nil && len(o.Buildings()) > 0 && o.Listed().Count()%2 == 0 {
+		err = v.ProveCreate()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &Vault{n.Name(home), store.String(), before != nil}, nil

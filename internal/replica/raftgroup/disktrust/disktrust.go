@@ -3,7 +3,7 @@
 // A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go).
 // Any other, as after a reboot, may be an old copy that has forgotten votes and acknowledgements. A replica goes through three stages:
 //
-//  1. It stays out of Raft until its placement is settled. With no witness, the peers must first have shown enough (shown.go).
+//  1. It stays out of Raft until its placement is settled. With no witness, the peers must first have shown enough (shown.go, halves.go).
 //  2. It takes part, but casts no vote in a term that the peers had already reached, nor for a log that is behind theirs.
 //  3. Once its own log has caught up with theirs, its disk is current. A witnessed disk skips stage 2.
 //
@@ -41,6 +41,10 @@ type Report struct {
 	// Placements are those that it keeps. Informed says that it can't have lost one with an old disk.
 	Placements witness.Placements
 	Informed   bool
+	// Hears has the replicas that it hears.
+	Hears network.SlotSet
+	// Steady has the voters at the end of its log, if those are all the members and none is changing. It is shown only to a fence.
+	Steady network.SlotSet
 }
 
 // Group is the rest of the group, as a replica now sees it.
@@ -50,6 +54,7 @@ type Group struct {
 	Awaited network.SlotSet
 	// Peers has each slot's latest report.
 	Peers [network.MaxReplicas]Report
+	Halves
 }
 
 // Log is the state of the replica's own Raft log.
@@ -73,6 +78,7 @@ type Machine struct {
 	current bool
 	shown   shown
 	placement
+	halves
 }
 
 // New makes the machine of a process that has just started.
@@ -138,13 +144,15 @@ type Step struct {
 	Join bool
 	// CaughtUp says that a disk with no witness has become current. The witness must hear of it before the peers do.
 	CaughtUp bool
+	// Start, if set, is to be recorded in the vault. If that succeeds, the caller says so with Granted.
+	Start *Start
 }
 
 // Advance lets the replica do as much as what is known of its disk allows.
 func (m *Machine) Advance(g *Group, own Log) (s Step) {
 	term, floor := m.shown.floor(g.Awaited)
 	if !m.joined {
-		if !m.settle(g) {
+		if !m.settle(g, own, &s) {
 			return s
 		}
 		m.joined, s.Join = true, true

@@ -68,16 +68,23 @@ func (m *Machine) Learn(others witness.Placements) News {
 }
 
 // settle reports whether the replica may take part in Raft, and works towards that.
-func (m *Machine) settle(g *Group) bool {
+func (m *Machine) settle(g *Group, own Log, s *Step) bool {
 	switch {
 	case m.settled:
 	case m.witnessed:
 		m.settled = m.witnessStands(g)
+	case g.Unfinished:
 	case m.own != 0 && m.drawnAmong == g.Awaited || m.heardEnough(g):
 		if m.own == 0 {
 			m.draw(0)
 		}
-		m.drawnAmong, m.settled = g.Awaited, m.placementIsKept(g)
+		if m.drawnAmong = g.Awaited; m.placementIsKept(g) {
+			m.settled = !m.needsVault(g, own) || m.mayAsk(Start{Placement: m.own}, s)
+			break
+		}
+		fallthrough
+	default:
+		m.settled = m.threeOfFour(g, own, s)
 	}
 	return m.settled
 }

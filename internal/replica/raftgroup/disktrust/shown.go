@@ -17,7 +17,7 @@ type shown struct {
 // It keeps the highest term and the shortest log that the peer has shown. The shortest is enough, because every report covers
 // all that this replica may have forgotten. A longer one might never be reached, because a peer can lose an uncommitted tail.
 func (m *Machine) Hear(from network.Slot, r Report) bool {
-	if r.Echo != m.run || m.current {
+	if r.Echo != m.run || m.current || !m.passesFence(&r) {
 		return false
 	}
 	s := &m.shown

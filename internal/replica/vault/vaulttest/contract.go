@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"meridian.example/meridian/internal/replica/vault"
@@ -52,4 +53,29 @@ func Contract(t *testing.T, s vault.Store) {
 		t.Errorf("Probe gave %v for a deleted object, and %v for another", gone, kept)
 	}
 	wantList("o/log/b", "", "o/log/b2")
+}
+
+// CheckCreate has rivals race for some names, in a store that has passed Contract and has conditional writes.
+func CheckCreate(t *testing.T, s vault.Store) {
+	t.Helper()
+	for _, name := range []string{"o/takeovers/1", "o/takeovers/2", "o/takeovers/3"} {
+		var rivals sync.WaitGroup
+		outcomes := make([]error, 8)
+		for i := range outcomes {
+			rivals.Go(func() { outcomes[i] = s.Create(name, []byte{byte(i)}) })
+		}
+		rivals.Wait()
+		kept, err := s.Get(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, err := range outcomes {
+			if (err == nil) != (kept[0] == byte(i)) {
+				t.Errorf("%s holds the object of rival %d, and rival %d got %v", name, kept[0], i, err)
+			}
+		}
+		if err := s.Create(name, []byte("late")); !errors.Is(err, os.ErrExist) {
+			t.Errorf("Create of a name that is taken gave %v", err)
+		}
+	}
 }
