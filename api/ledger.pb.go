@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xe2!\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\x9f\"\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -90,7 +90,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\rExcuseOutpost\x12!.meridian.v1.ExcuseOutpostRequest\x1a\x13.meridian.v1.Roster\x12?\n" +
 	"\n" +
 	"RotateKeys\x12\x1e.meridian.v1.RotateKeysRequest\x1a\x11.meridian.v1.Keys\x12A\n" +
-	"\vSetReplicas\x12\x1f.meridian.v1.SetReplicasRequest\x1a\x11.meridian.v1.Done\x12D\n" +
+	"\vSetReplicas\x12\x1f.meridian.v1.SetReplicasRequest\x1a\x11.meridian.v1.Done\x12;\n" +
+	"\bTakeOver\x12\x1c.meridian.v1.TakeOverRequest\x1a\x11.meridian.v1.Done\x12D\n" +
 	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x13.meridian.v1.Status\"\x03\x90\x02\x02\x12@\n" +
 	"\x06Locate\x12\x1a.meridian.v1.LocateRequest\x1a\x15.meridian.v1.Location\"\x03\x90\x02\x02B\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
@@ -147,40 +148,41 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*ExcuseOutpostRequest)(nil),     // 49: meridian.v1.ExcuseOutpostRequest
 	(*RotateKeysRequest)(nil),        // 50: meridian.v1.RotateKeysRequest
 	(*SetReplicasRequest)(nil),       // 51: meridian.v1.SetReplicasRequest
-	(*GetStatusRequest)(nil),         // 52: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 53: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 54: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 55: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 56: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 57: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 58: meridian.v1.FoundPayments
-	(*FoundReferences)(nil),          // 59: meridian.v1.FoundReferences
-	(*HoldList)(nil),                 // 60: meridian.v1.HoldList
-	(*CancelPaymentResponse)(nil),    // 61: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 62: meridian.v1.Balance
-	(*Statement)(nil),                // 63: meridian.v1.Statement
-	(*AccountList)(nil),              // 64: meridian.v1.AccountList
-	(*Books)(nil),                    // 65: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 66: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 67: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 68: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 69: meridian.v1.Settlement
-	(*OpenAccountsResponse)(nil),     // 70: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 71: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 72: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 73: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 74: meridian.v1.Done
-	(*SignInResponse)(nil),           // 75: meridian.v1.SignInResponse
-	(*Plan)(nil),                     // 76: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 77: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 78: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 79: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 80: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 81: meridian.v1.AcceptClockResponse
-	(*Roster)(nil),                   // 82: meridian.v1.Roster
-	(*Keys)(nil),                     // 83: meridian.v1.Keys
-	(*Status)(nil),                   // 84: meridian.v1.Status
-	(*Location)(nil),                 // 85: meridian.v1.Location
+	(*TakeOverRequest)(nil),          // 52: meridian.v1.TakeOverRequest
+	(*GetStatusRequest)(nil),         // 53: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 54: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 55: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 56: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 57: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 58: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 59: meridian.v1.FoundPayments
+	(*FoundReferences)(nil),          // 60: meridian.v1.FoundReferences
+	(*HoldList)(nil),                 // 61: meridian.v1.HoldList
+	(*CancelPaymentResponse)(nil),    // 62: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 63: meridian.v1.Balance
+	(*Statement)(nil),                // 64: meridian.v1.Statement
+	(*AccountList)(nil),              // 65: meridian.v1.AccountList
+	(*Books)(nil),                    // 66: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 67: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 68: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 69: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 70: meridian.v1.Settlement
+	(*OpenAccountsResponse)(nil),     // 71: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 72: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 73: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 74: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 75: meridian.v1.Done
+	(*SignInResponse)(nil),           // 76: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 77: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 78: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 79: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 80: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 81: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 82: meridian.v1.AcceptClockResponse
+	(*Roster)(nil),                   // 83: meridian.v1.Roster
+	(*Keys)(nil),                     // 84: meridian.v1.Keys
+	(*Status)(nil),                   // 85: meridian.v1.Status
+	(*Location)(nil),                 // 86: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -240,69 +242,71 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	49, // 54: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
 	50, // 55: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
 	51, // 56: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
-	52, // 57: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	53, // 58: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	54, // 59: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	55, // 60: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	54, // 61: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	55, // 62: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	56, // 63: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	57, // 64: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	58, // 65: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	59, // 66: meridian.v1.Ledger.FindReference:output_type -> meridian.v1.FoundReferences
-	54, // 67: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	54, // 68: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	54, // 69: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	60, // 70: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
-	54, // 71: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	61, // 72: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	62, // 73: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	63, // 74: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	64, // 75: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	65, // 76: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	66, // 77: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	66, // 78: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	67, // 79: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	67, // 80: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	68, // 81: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	69, // 82: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	54, // 83: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	70, // 84: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	54, // 85: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	54, // 86: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	54, // 87: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	54, // 88: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	54, // 89: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	54, // 90: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	54, // 91: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	71, // 92: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	72, // 93: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	73, // 94: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	74, // 95: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	75, // 96: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	76, // 97: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	77, // 98: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	74, // 99: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	78, // 100: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	78, // 101: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	74, // 102: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	79, // 103: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	74, // 104: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	80, // 105: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	80, // 106: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	81, // 107: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	74, // 108: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	82, // 109: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
-	82, // 110: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
-	82, // 111: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
-	82, // 112: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
-	82, // 113: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
-	83, // 114: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	74, // 115: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
-	84, // 116: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	85, // 117: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	59, // [59:118] is the sub-list for method output_type
-	0,  // [0:59] is the sub-list for method input_type
+	52, // 57: meridian.v1.Ledger.TakeOver:input_type -> meridian.v1.TakeOverRequest
+	53, // 58: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	54, // 59: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	55, // 60: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	56, // 61: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	55, // 62: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	56, // 63: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	57, // 64: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	58, // 65: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	59, // 66: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	60, // 67: meridian.v1.Ledger.FindReference:output_type -> meridian.v1.FoundReferences
+	55, // 68: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	55, // 69: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	55, // 70: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	61, // 71: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
+	55, // 72: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	62, // 73: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	63, // 74: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	64, // 75: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	65, // 76: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	66, // 77: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	67, // 78: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	67, // 79: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	68, // 80: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	68, // 81: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	69, // 82: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	70, // 83: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	55, // 84: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	71, // 85: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	55, // 86: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	55, // 87: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	55, // 88: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	55, // 89: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	55, // 90: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	55, // 91: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	55, // 92: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	72, // 93: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	73, // 94: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	74, // 95: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	75, // 96: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	76, // 97: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	77, // 98: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	78, // 99: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	75, // 100: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	79, // 101: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	79, // 102: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	75, // 103: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	80, // 104: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	75, // 105: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	81, // 106: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	81, // 107: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	82, // 108: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	75, // 109: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	83, // 110: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
+	83, // 111: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
+	83, // 112: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
+	83, // 113: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
+	83, // 114: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
+	84, // 115: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	75, // 116: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	75, // 117: meridian.v1.Ledger.TakeOver:output_type -> meridian.v1.Done
+	85, // 118: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	86, // 119: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	60, // [60:120] is the sub-list for method output_type
+	0,  // [0:60] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -66,6 +66,70 @@ func (x *SetReplicasRequest) GetReplicas() []*SetReplicasRequest_Replica {
 	return nil
 }
 
+type TakeOverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the replica that takes the call goes on, in an outpost of two. Otherwise it and the other replica in its building do.
+	Alone bool `protobuf:"varint,1,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Give up a takeover that has not finished, and return to the old group.
+	Abort bool `protobuf:"varint,2,opt,name=abort,proto3" json:"abort,omitempty"`
+	// Go on even if the vault doesn't answer. This is the operator's word that the other replicas are stopped for good,
+	// that they never took over, and that no copy of a survivor has run elsewhere.
+	DiscardVault  bool `protobuf:"varint,3,opt,name=discard_vault,json=discardVault,proto3" json:"discard_vault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOverRequest) Reset() {
+	*x = TakeOverRequest{}
+	mi := &file_meridian_v1_replicas_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOverRequest) ProtoMessage() {}
+
+func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_replicas_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
+func (*TakeOverRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_replicas_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TakeOverRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *TakeOverRequest) GetAbort() bool {
+	if x != nil {
+		return x.Abort
+	}
+	return false
+}
+
+func (x *TakeOverRequest) GetDiscardVault() bool {
+	if x != nil {
+		return x.DiscardVault
+	}
+	return false
+}
+
 // Replica is as in the network file.
 type SetReplicasRequest_Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -80,7 +144,7 @@ type SetReplicasRequest_Replica struct {
 
 func (x *SetReplicasRequest_Replica) Reset() {
 	*x = SetReplicasRequest_Replica{}
-	mi := &file_meridian_v1_replicas_proto_msgTypes[1]
+	mi := &file_meridian_v1_replicas_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +156,7 @@ func (x *SetReplicasRequest_Replica) String() string {
 func (*SetReplicasRequest_Replica) ProtoMessage() {}
 
 func (x *SetReplicasRequest_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_replicas_proto_msgTypes[1]
+	mi := &file_meridian_v1_replicas_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +219,11 @@ const file_meridian_v1_replicas_proto_rawDesc = "" +
 	"\x04raft\x18\x02 \x01(\tR\x04raft\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\tR\x04link\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\bR\aremoved\x12\x1a\n" +
-	"\bbuilding\x18\x05 \x01(\tR\bbuildingB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\bbuilding\x18\x05 \x01(\tR\bbuilding\"b\n" +
+	"\x0fTakeOverRequest\x12\x14\n" +
+	"\x05alone\x18\x01 \x01(\bR\x05alone\x12\x14\n" +
+	"\x05abort\x18\x02 \x01(\bR\x05abort\x12#\n" +
+	"\rdiscard_vault\x18\x03 \x01(\bR\fdiscardVaultB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_replicas_proto_rawDescOnce sync.Once
@@ -169,13 +237,14 @@ func file_meridian_v1_replicas_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_replicas_proto_rawDescData
 }
 
-var file_meridian_v1_replicas_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_meridian_v1_replicas_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_meridian_v1_replicas_proto_goTypes = []any{
 	(*SetReplicasRequest)(nil),         // 0: meridian.v1.SetReplicasRequest
-	(*SetReplicasRequest_Replica)(nil), // 1: meridian.v1.SetReplicasRequest.Replica
+	(*TakeOverRequest)(nil),            // 1: meridian.v1.TakeOverRequest
+	(*SetReplicasRequest_Replica)(nil), // 2: meridian.v1.SetReplicasRequest.Replica
 }
 var file_meridian_v1_replicas_proto_depIdxs = []int32{
-	1, // 0: meridian.v1.SetReplicasRequest.replicas:type_name -> meridian.v1.SetReplicasRequest.Replica
+	2, // 0: meridian.v1.SetReplicasRequest.replicas:type_name -> meridian.v1.SetReplicasRequest.Replica
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -194,7 +263,7 @@ func file_meridian_v1_replicas_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_replicas_proto_rawDesc), len(file_meridian_v1_replicas_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -497,6 +497,7 @@ type Building struct {
 	// What its loss would do now, given the replicas that are down.
 	//
 	//	"survives": payments go on.
+	//	"takeover": payments go on once an operator has the other building take over.
 	//	"stops": no payment is lost, but too few replicas are left to go on.
 	//	"loses": it holds a majority, so acknowledged payments may be lost.
 	IfLost        string `protobuf:"bytes,3,opt,name=if_lost,json=ifLost,proto3" json:"if_lost,omitempty"`

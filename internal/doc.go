@@ -32,6 +32,7 @@
 //   - a restore chooses its copy, and what it lost is listed: upkeep/backup and upkeep/lost
 //   - a read is answered: ledger/query
 //   - a command is replicated: replica/raftgroup
+//   - one building takes over from another: replica/raftgroup/takeover and upkeep/members
 //   - a snapshot is fetched, and a file is mended: replica/raftgroup/transfer
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go

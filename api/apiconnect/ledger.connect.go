@@ -138,6 +138,8 @@ const (
 	LedgerRotateKeysProcedure = "/meridian.v1.Ledger/RotateKeys"
 	// LedgerSetReplicasProcedure is the procedure name of the Ledger's SetReplicas RPC.
 	LedgerSetReplicasProcedure = "/meridian.v1.Ledger/SetReplicas"
+	// LedgerTakeOverProcedure is the procedure name of the Ledger's TakeOver RPC.
+	LedgerTakeOverProcedure = "/meridian.v1.Ledger/TakeOver"
 	// LedgerGetStatusProcedure is the procedure name of the Ledger's GetStatus RPC.
 	LedgerGetStatusProcedure = "/meridian.v1.Ledger/GetStatus"
 	// LedgerLocateProcedure is the procedure name of the Ledger's Locate RPC.
@@ -562,6 +564,13 @@ var (
 			Procedure:  LedgerSetReplicasProcedure,
 		}
 	})
+	ledgerTakeOverSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("TakeOver"),
+			Procedure:  LedgerTakeOverProcedure,
+		}
+	})
 	ledgerGetStatusSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -702,6 +711,9 @@ type LedgerClient interface {
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
 	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
 	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
+	// TakeOver has the replicas of one building go on without the other half of their outpost. Each survivor needs the call, which answers once the
+	// takeover has finished. It is taken only from `meridian replica takeover`, run on a folder that has the outpost's key. A repeat is harmless.
+	TakeOver(context.Context, *api.TakeOverRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -876,6 +888,9 @@ type LedgerHandler interface {
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
 	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
 	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
+	// TakeOver has the replicas of one building go on without the other half of their outpost. Each survivor needs the call, which answers once the
+	// takeover has finished. It is taken only from `meridian replica takeover`, run on a folder that has the outpost's key. A repeat is harmless.
+	TakeOver(context.Context, *api.TakeOverRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 	// Locate names the network's replicas and this outpost's leader. It is cheap.
@@ -943,6 +958,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerExcuseOutpostSpec(), Handler: adapter.excuseOutpost},
 		connect.Method{Spec: ledgerRotateKeysSpec(), Handler: adapter.rotateKeys},
 		connect.Method{Spec: ledgerSetReplicasSpec(), Handler: adapter.setReplicas},
+		connect.Method{Spec: ledgerTakeOverSpec(), Handler: adapter.takeOver},
 		connect.Method{Spec: ledgerGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: ledgerLocateSpec(), Handler: adapter.locate},
 	)
@@ -1207,6 +1223,10 @@ func (UnimplementedLedgerHandler) RotateKeys(context.Context, *api.RotateKeysReq
 
 func (UnimplementedLedgerHandler) SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SetReplicas is not implemented")
+}
+
+func (UnimplementedLedgerHandler) TakeOver(context.Context, *api.TakeOverRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.TakeOver is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
@@ -1672,6 +1692,14 @@ func (c *ledgerClient) RotateKeys(ctx context.Context, req *api.RotateKeysReques
 func (c *ledgerClient) SetReplicas(ctx context.Context, req *api.SetReplicasRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerSetReplicasSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerTakeOverSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2365,6 +2393,18 @@ func (h ledgerHandler) setReplicas(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.SetReplicas(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) takeOver(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.TakeOverRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.TakeOver(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func inBuildings(o *operator, buildings ...string) *network.Network {
 	n, err := network.Parse([]byte("speed = 1\n" + strings.NewReplacer("20s", "10ms", "2%", "0%").Replace(threeOutposts)))
 	o.check(err)
 	site := &n.Outposts[mars]
-	site.Replicas = network.InBuildings(buildings...)
+	site.Replicas, site.Vault = network.InBuildings(buildings...), filepath.Join(o.dir, "vault")
 	for _, name := range site.Buildings() {
 		site.Receivers = append(site.Receivers, network.Receiver{Building: name})
 	}
@@ -49,6 +49,7 @@ func TestThreeBuildingsOutlastTheLossOfTheLeaders(t *testing.T) {
 	buildings := []string{"a", "b", "c"}
 	o.check(folder.WriteNetwork(o.dir, inBuildings(o, buildings...)))
 	o.run("init --network network.toml --accounts accounts.csv", 0, "meridian receiver mars --building c --dir")
+	o.run("vault create mars", 0, "")
 	o.run("receiver mars --dir .meridian/mars-receiver", 1, "--building a")
 	for _, name := range []string{"earth-1", "mars-1", "mars-2", "mars-3", "ceres-1"} {
 		o.ship(name)

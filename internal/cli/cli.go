@@ -66,7 +66,7 @@ type commands struct {
 	Credit      creditCommand      `cmd:"" group:"upkeep" help:"Show or set when money from other outposts can be spent."`
 	Lead        leadCommand        `cmd:"" group:"upkeep" help:"Show or set how far ahead of its clock an outpost stamps."`
 
-	Replica replicaCommand `cmd:"" group:"upkeep" help:"Add, remove, replace, vouch for and restart replicas."`
+	Replica replicaCommand `cmd:"" group:"upkeep" help:"Add, remove, replace, vouch for and restart replicas, or have some take over."`
 	Backup  backupCommand  `cmd:"" group:"upkeep" help:"Back an outpost up, and restore it."`
 	Vault   vaultCommand   `cmd:"" group:"upkeep" help:"Make an outpost's vault."`
 	Certs   certsCommand   `cmd:"" group:"upkeep" help:"Renew certificates."`

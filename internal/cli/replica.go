@@ -15,12 +15,13 @@ import (
 )
 
 type replicaCommand struct {
-	Add     addReplicaCommand    `cmd:"" help:"Give an outpost one more replica."`
-	Remove  removeReplicaCommand `cmd:"" help:"Take a replica out of its outpost."`
-	Replace replaceCommand       `cmd:"" help:"Put an empty replica in the place of one, at a new address if need be."`
-	Vouch   vouchCommand         `cmd:"" help:"Declare a waiting replica's disk current, when a peer or the vault is gone for good."`
-	Adopt   adoptCommand         `cmd:"" help:"Declare that data which an earlier release left is a replica's own."`
-	Restart restartCommand       `cmd:"" help:"Restart an outpost's replicas one by one, while payments flow."`
+	Add      addReplicaCommand    `cmd:"" help:"Give an outpost one more replica."`
+	Remove   removeReplicaCommand `cmd:"" help:"Take a replica out of its outpost."`
+	Replace  replaceCommand       `cmd:"" help:"Put an empty replica in the place of one, at a new address if need be."`
+	Vouch    vouchCommand         `cmd:"" help:"Declare a waiting replica's disk current, when a peer or the vault is gone for good."`
+	Takeover takeoverCommand      `cmd:"" help:"Have one building go on alone, when the other of two is lost."`
+	Adopt    adoptCommand         `cmd:"" help:"Declare that data which an earlier release left is a replica's own."`
+	Restart  restartCommand       `cmd:"" help:"Restart an outpost's replicas one by one, while payments flow."`
 }
 
 type vouchCommand struct {

@@ -24,6 +24,7 @@ func newBuildingReports(s *api.Status) (all []buildingReport) {
 
 var lossWords = map[network.Loss]string{
 	network.LossSurvived: "payments go on",
+	network.LossTakeover: "payments go on after `meridian replica takeover`",
 	network.LossStops:    "payments stop, and none is lost",
 	network.LossLoses:    "PAYMENTS MAY BE LOST",
 }

@@ -89,6 +89,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerRetireOutpostProcedure:     operator,
 	apiconnect.LedgerRotateKeysProcedure:        operator,
 	apiconnect.LedgerSetReplicasProcedure:       operator,
+	apiconnect.LedgerTakeOverProcedure:          operator,
 	apiconnect.LedgerVouchProcedure:             operator,
 	apiconnect.LedgerGetStatusProcedure:         reader,
 	apiconnect.LedgerLocateProcedure:            anyoneUrgent,
@@ -120,7 +121,7 @@ func watches(pattern string) bool {
 func isLocal(procedure string) bool {
 	switch procedure {
 	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerLocateProcedure,
-		apiconnect.LedgerVouchProcedure, apiconnect.LedgerRotateKeysProcedure, apiconnect.LedgerSetReplicasProcedure:
+		apiconnect.LedgerVouchProcedure, apiconnect.LedgerTakeOverProcedure, apiconnect.LedgerRotateKeysProcedure, apiconnect.LedgerSetReplicasProcedure:
 		return true
 	}
 	_, ofLedger := accessByProcedure[procedure]

@@ -155,6 +155,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"ExcuseOutpost":     {operators, `{}`},
 		"RetireOutpost":     {operators, `{}`},
 		"SetReplicas":       {operators, `{}`},
+		"TakeOver":          {operators, `{"abort":true}`},
 		"Vouch":             {operators, `{}`},
 		"GetStatus":         {everyone, `{}`},
 		"Locate":            {everyone, `{}`},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/contacts"
@@ -86,23 +88,31 @@ func (s *controls) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) 
 	})
 }
 
-var errUncheckedVouch = rpc.Problemf(api.ReasonForbidden, "this replica has no majority, so it can't tell whether the token has been revoked; "+
-	"run `meridian replica vouch` with no token, and with the admin folder or this replica's own folder as --dir")
-
 // Vouch is about this replica, so it is never forwarded.
 func (s *controls) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, error) {
+	return s.rescue(ctx, apiconnect.LedgerVouchProcedure, "vouch", in, func() error { return s.node.Vouch(ctx, in.DiscardVault) })
+}
+
+// TakeOver is too.
+func (s *controls) TakeOver(ctx context.Context, in *api.TakeOverRequest) (*api.Done, error) {
+	return s.rescue(ctx, apiconnect.LedgerTakeOverProcedure, "takeover", in, func() error { return s.node.TakeOver(ctx, in) })
+}
+
+// rescue does what an operator orders of a replica that may have no majority. command is that of `meridian replica`.
+func (s *controls) rescue(ctx context.Context, procedure, command string, in proto.Message, do func() error) (*api.Done, error) {
 	if who := callerOf(ctx); !who.Direct {
 		_, err := s.ledgerFrom(ctx, s.node.Inspect)
 		if err != nil && !errors.As(err, new(*rpc.Problem)) {
-			err = errUncheckedVouch
+			err = rpc.Problemf(api.ReasonForbidden, "this replica has no majority, so it can't tell whether the token has been revoked; "+
+				"run `meridian replica %s` with no token, and with the admin folder or this replica's own folder as --dir", command)
 		}
 		if err != nil {
-			s.audit(who, apiconnect.LedgerVouchProcedure, in, "error", err)
+			s.audit(who, procedure, in, "error", err)
 			return nil, err
 		}
 	}
-	err := s.node.Vouch(ctx, in.DiscardVault)
-	s.audit(callerOf(ctx), apiconnect.LedgerVouchProcedure, in, "error", err)
+	err := do()
+	s.audit(callerOf(ctx), procedure, in, "error", err)
 	if err != nil && !errors.Is(err, replica.ErrUnknown) { // with a slow disk it may yet take effect
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
 	}

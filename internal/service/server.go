@@ -55,6 +55,7 @@ type Node interface {
 	Control(context.Context, ledger.Control) error
 	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
 	Vouch(_ context.Context, discardVault bool) error
+	TakeOver(context.Context, *api.TakeOverRequest) error
 	CheckDisks() error
 	CheckServes() error
 	AwaitVault(context.Context) string

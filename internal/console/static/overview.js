@@ -104,7 +104,7 @@ const REPLICA_COLUMNS = [
   { title: "Disk free", kind: "number", cell: ifReached((r) => bytes(r.disk_free_bytes)) },
 ];
 
-const LOSS_TAGS = { survives: ["good", "payments go on"], stops: ["warn", "payments stop"], loses: ["bad", "payments may be lost"] };
+const LOSS_TAGS = { survives: ["good", "payments go on"], takeover: ["good", "payments go on after a takeover"], stops: ["warn", "payments stop"], loses: ["bad", "payments may be lost"] };
 
 const BUILDING_COLUMNS = [
   { title: "Building", cell: (b) => html("b", {}, b.name) },

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
 // await makes a call and blocks until its callback runs. If ctx ends, or the
@@ -85,8 +86,22 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 // Vouch is how an operator declares that this replica's disk is current (R10).
 // Unlike other calls it outwaits a stuck loop, since no other replica could take it.
 func (n *Node) Vouch(ctx context.Context, discardVault bool) error {
+	return outwait(ctx, func(done func(error)) { n.VouchAsync(discardVault, done) })
+}
+
+// TakeOver gives this replica an operator's order to take over, or to abort that (R27). It waits as Vouch does.
+func (n *Node) TakeOver(ctx context.Context, in *api.TakeOverRequest) error {
+	o, f := takeover.Order{OnWord: in.DiscardVault, Abort: in.Abort}, n.host.folder
+	if o.Survivors = o.Survivors.With(f.Slot); !in.Alone {
+		site := n.Addresses().Outposts[f.Home]
+		o.Survivors |= site.In(site.Replicas[f.Slot].Building) & n.Standing().Members
+	}
+	return outwait(ctx, func(done func(error)) { n.Group().TakeOver(o, done) })
+}
+
+func outwait(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
-	n.VouchAsync(discardVault, func(err error) { result <- err })
+	start(func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err

@@ -20,7 +20,11 @@ func (r *Reporter) describeBuildings(g *raftgroup.Status, members status.Members
 	})
 	o := r.site()
 	for _, name := range o.Buildings() {
-		b := &api.Building{Name: name, IfLost: string(o.IfLost(name, g.Counted, well))}
+		loss := o.IfLost(name, g.Counted, well)
+		if loss == network.LossTakeover && g.Changing != 0 { // the others may count a majority without the survivors
+			loss = network.LossStops
+		}
+		b := &api.Building{Name: name, IfLost: string(loss)}
 		for slot := range (o.In(name) & g.Members).All() {
 			b.Replicas = append(b.Replicas, uint32(slot.Number()))
 		}

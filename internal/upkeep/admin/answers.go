@@ -95,3 +95,11 @@ func Status(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
 	}
 	return status
 }
+
+// Reach gives a client for one replica, and asks no other. It too allows for a missed first rotation.
+func (f *Folder) Reach(ctx context.Context, r lab.Replica) (*client.Client, error) {
+	asking, cancel := context.WithTimeout(ctx, probe.Timeout)
+	defer cancel()
+	Status(asking, f.Lab, r)
+	return f.Pinned(r)
+}

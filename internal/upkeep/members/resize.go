@@ -87,10 +87,7 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 
 // tell gives the outpost's replicas in n to all of them but one.
 func (z *resize) tell(ctx context.Context, n *network.Network, except network.Slot) error {
-	request := &api.SetReplicasRequest{}
-	for _, r := range n.Outposts[z.Home].Replicas {
-		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
-	}
+	request := setReplicas(&n.Outposts[z.Home])
 	for _, r := range z.others(except) {
 		c, err := z.Pinned(r)
 		if err == nil {
@@ -105,6 +102,14 @@ func (z *resize) tell(ctx context.Context, n *network.Network, except network.Sl
 		}
 	}
 	return nil
+}
+
+func setReplicas(o *network.Outpost) *api.SetReplicasRequest {
+	request := &api.SetReplicasRequest{}
+	for _, r := range o.Replicas {
+		request.Replicas = append(request.Replicas, &api.SetReplicasRequest_Replica{Api: r.API, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
+	}
+	return request
 }
 
 // outlastElection repeats a call to one replica while that has no majority, for as long as an election may take.

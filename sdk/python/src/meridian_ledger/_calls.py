@@ -241,6 +241,11 @@ class Calls(ABC):
         follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing."""
         return self._call("SetReplicas", "write", request, m.Done)
 
+    def take_over(self, request: m.TakeOverRequest) -> m.Done:
+        """TakeOver has the replicas of one building go on without the other half of their outpost. Each survivor needs the call, which answers once the
+        takeover has finished. It is taken only from `meridian replica takeover`, run on a folder that has the outpost's key. A repeat is harmless."""
+        return self._call("TakeOver", "write", request, m.Done)
+
     def get_status(self, request: m.GetStatusRequest) -> m.Status:
         """GetStatus gives what this replica knows, with or without a majority."""
         return self._call("GetStatus", "read", request, m.Status)

@@ -213,6 +213,7 @@ class Building:
     if_lost: str = ""
     """What its loss would do now, given the replicas that are down.
       "survives": payments go on.
+      "takeover": payments go on once an operator has the other building take over.
       "stops": no payment is lost, but too few replicas are left to go on.
       "loses": it holds a majority, so acknowledged payments may be lost."""
 
@@ -1686,6 +1687,17 @@ class Status:
     """This outpost's buildings, if its network file names them."""
     incoming_details: list[IncomingDetails] = field(default_factory=list)
     """The other outposts that have sent this one's accounts payments with details."""
+
+
+@dataclass(kw_only=True, slots=True)
+class TakeOverRequest:
+    alone: bool = False
+    """Only the replica that takes the call goes on, in an outpost of two. Otherwise it and the other replica in its building do."""
+    abort: bool = False
+    """Give up a takeover that has not finished, and return to the old group."""
+    discard_vault: bool = False
+    """Go on even if the vault doesn't answer. This is the operator's word that the other replicas are stopped for good,
+    that they never took over, and that no copy of a survivor has run elsewhere."""
 
 
 @dataclass(kw_only=True, slots=True)
