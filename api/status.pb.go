@@ -265,8 +265,11 @@ type Status struct {
 	Buildings []*Building `protobuf:"bytes,50,rep,name=buildings,proto3" json:"buildings,omitempty"`
 	// The other outposts that have sent this one's accounts payments with details.
 	IncomingDetails []*IncomingDetails `protobuf:"bytes,60,rep,name=incoming_details,json=incomingDetails,proto3" json:"incoming_details,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The fewest copies that any part of the history is known to have here: the replicas with holds_history, and the vault if history_in_vault is set.
+	HistoryCopies  uint32 `protobuf:"varint,70,opt,name=history_copies,json=historyCopies,proto3" json:"history_copies,omitempty"`
+	HistoryInVault bool   `protobuf:"varint,71,opt,name=history_in_vault,json=historyInVault,proto3" json:"history_in_vault,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -423,6 +426,20 @@ func (x *Status) GetIncomingDetails() []*IncomingDetails {
 		return x.IncomingDetails
 	}
 	return nil
+}
+
+func (x *Status) GetHistoryCopies() uint32 {
+	if x != nil {
+		return x.HistoryCopies
+	}
+	return 0
+}
+
+func (x *Status) GetHistoryInVault() bool {
+	if x != nil {
+		return x.HistoryInVault
+	}
+	return false
 }
 
 // IncomingDetails says how far one outpost's details for the answering outpost have come.
@@ -759,7 +776,11 @@ type ReplicaStatus struct {
 	// Its disk is nearly full, so it takes no entries. It still votes.
 	LogPaused bool `protobuf:"varint,23,opt,name=log_paused,json=logPaused,proto3" json:"log_paused,omitempty"`
 	// It is being added or removed, or is no member of its outpost at all.
-	Changing      bool `protobuf:"varint,30,opt,name=changing,proto3" json:"changing,omitempty"`
+	Changing bool `protobuf:"varint,30,opt,name=changing,proto3" json:"changing,omitempty"`
+	// The bytes of old files that it has yet to fetch. It votes and serves meanwhile.
+	LackingBytes int64 `protobuf:"varint,31,opt,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty"`
+	// It is up, and has all of the history.
+	HoldsHistory  bool `protobuf:"varint,32,opt,name=holds_history,json=holdsHistory,proto3" json:"holds_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +979,20 @@ func (x *ReplicaStatus) GetLogPaused() bool {
 func (x *ReplicaStatus) GetChanging() bool {
 	if x != nil {
 		return x.Changing
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetLackingBytes() int64 {
+	if x != nil {
+		return x.LackingBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetHoldsHistory() bool {
+	if x != nil {
+		return x.HoldsHistory
 	}
 	return false
 }
@@ -1735,7 +1770,7 @@ func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself, and given only to operators and auditors.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1873,7 +1908,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x18\n" +
 	"\anumbers\x18\n" +
 	" \x03(\rR\anumbers\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\a\n" +
+	"\x10GetStatusRequest\"\xe0\a\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1894,7 +1929,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04keys\x18\x1e \x01(\v2\x11.meridian.v1.KeysR\x04keys\x12\x18\n" +
 	"\asponsor\x18( \x01(\tR\asponsor\x123\n" +
 	"\tbuildings\x182 \x03(\v2\x15.meridian.v1.BuildingR\tbuildings\x12G\n" +
-	"\x10incoming_details\x18< \x03(\v2\x1c.meridian.v1.IncomingDetailsR\x0fincomingDetails\"_\n" +
+	"\x10incoming_details\x18< \x03(\v2\x1c.meridian.v1.IncomingDetailsR\x0fincomingDetails\x12%\n" +
+	"\x0ehistory_copies\x18F \x01(\rR\rhistoryCopies\x12(\n" +
+	"\x10history_in_vault\x18G \x01(\bR\x0ehistoryInVault\"_\n" +
 	"\x0fIncomingDetails\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -1914,7 +1951,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xb3\a\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xfd\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1943,7 +1980,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x12\x1d\n" +
 	"\n" +
 	"log_paused\x18\x17 \x01(\bR\tlogPaused\x12\x1a\n" +
-	"\bchanging\x18\x1e \x01(\bR\bchanging\x1aS\n" +
+	"\bchanging\x18\x1e \x01(\bR\bchanging\x12#\n" +
+	"\rlacking_bytes\x18\x1f \x01(\x03R\flackingBytes\x12#\n" +
+	"\rholds_history\x18  \x01(\bR\fholdsHistory\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +

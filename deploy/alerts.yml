@@ -134,6 +134,13 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} lacks the currency that another outpost has named"
 
+      - alert: MeridianHistory
+        expr: max by (outpost) (meridian_alarm{kind="history"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} has too few copies of its old data, or can't read some of it"
+
       - alert: MeridianOneBuilding
         expr: max by (outpost) (meridian_alarm{kind="buildings"}) == 1
         for: 1h

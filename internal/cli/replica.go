@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -91,6 +92,10 @@ If its disk was put back from a copy or a snapshot of the machine, vouching for 
 can lose payments that were acknowledged since that copy was made.
 Is this the disk as the replica last left it?`
 
+const unreadWarning = `The replicas were still reading %s of old payments and keys from the vault. Unless it
+comes back, those are lost, and every request that needs them is turned away for good.
+`
+
 func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
 	target, err := c.client(ctx, env)
 	if err != nil {
@@ -109,7 +114,11 @@ func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
 	case self.GetRole() == "rejoining":
 		return fmt.Errorf("%s has no intact data to vouch for: it is %s", result.Replica, self.GetWhy())
 	case self.GetRole() == roleWaiting || self.GetWhy() == replica.WaitsForVault || c.Discard != nil: // during an election, it gives that as its reason
-		if err := c.confirm(ctx, env, fmt.Sprintf(vouchWarning, result.Replica, self.GetWhy(), describeDisk(self))); err != nil {
+		question := fmt.Sprintf(vouchWarning, result.Replica, self.GetWhy(), describeDisk(self))
+		if c.Discard != nil && self.GetLackingBytes() > 0 && !slices.ContainsFunc(status.Replicas, (*api.ReplicaStatus).GetHoldsHistory) {
+			question = fmt.Sprintf(unreadWarning, roughBytes(uint64(self.GetLackingBytes()))) + question
+		}
+		if err := c.confirm(ctx, env, question); err != nil {
 			return err
 		}
 		if _, err := target.Vouch(ctx, &api.VouchRequest{DiscardVault: c.Discard != nil}); err != nil {

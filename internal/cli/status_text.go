@@ -111,6 +111,9 @@ func (r *statusReport) warnings() (warnings []string) {
 			if p.Why != "" {
 				warnings = append(warnings, p.Name+": "+p.Why)
 			}
+			if p.LackingBytes > 0 {
+				warnings = append(warnings, fmt.Sprintf("%s: it serves while it fetches the last %s of the history; whole copies: %d", p.Name, roughBytes(uint64(p.LackingBytes)), o.HistoryCopies))
+			}
 			if p.WrongClock != 0 {
 				warnings = append(warnings, p.Name+": "+describeWrongClock(p.WrongClock))
 			}

@@ -16,6 +16,7 @@ const ALARMS = {
   covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
   given_up: "It has a list of payments that another outpost lost in a disaster, which an operator must go through.",
   currency: "Its settings name no currency, or not the same one as another outpost.",
+  history: "A replica is still fetching old data, which has too few copies or can't be had.",
   buildings: "It depends on one of its buildings, whose loss could lose payments or hold up its links.",
   set_aside: "One of its machines has kept old data, which may have payments that the others lack.",
   unforwarded: "It holds money in a closed account that it can't forward.",

@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // stalledFill is a rate at which a replica fetches next to nothing that no read asks for.
@@ -165,6 +166,11 @@ func TestARequestForWhichNoCopyAnswersIsTurnedAwayAlone(t *testing.T) {
 			w.Require(w.Sim.Now()-began < 100*ms, "a new payment waited %v", w.Sim.Now()-began)
 			c := w.attempt(one(old))
 			w.Require(errors.Is(c.lastErr, replica.ErrUnavailable) && waiting.Answers == nil, "an old retry got %+v, %v", c.Answers, c.lastErr)
+			w.Await(20*time.Second, "the alarm", func() bool {
+				w.Submit(one(old))
+				w.Sim.Run(time.Second)
+				return w.Outposts[Far][0].Alarmed(status.AlarmHistory)
+			})
 
 			w.spoilParts(nil)
 			w.Wait(waiting)

@@ -23,9 +23,9 @@ func (h Holders) Copies() int {
 	return h.Replicas.Count()
 }
 
-// Without leaves some replicas out.
-func (h Holders) Without(slots network.SlotSet) Holders {
-	h.Replicas &^= slots
+// Without leaves a replica's copy out.
+func (h Holders) Without(slot network.Slot) Holders {
+	h.Replicas = h.Replicas.Without(slot)
 	return h
 }
 
@@ -37,6 +37,11 @@ func (h Holders) Suffice(buildings []network.SlotSet) bool {
 		}
 	}
 	return h.Copies() >= 2
+}
+
+// Spare reports whether the cold files allow a replica's disk to go. If no other replica lacks any, that is for the group's size to say.
+func (h Holders) Spare(slot network.Slot, buildings []network.SlotSet) bool {
+	return h.Filling.Without(slot) == 0 || h.Filling.Has(slot) || h.Without(slot).Suffice(buildings)
 }
 
 // holders runs on the Raft loop.
@@ -65,26 +70,20 @@ func (g *Group) holders() (h Holders) {
 	return h
 }
 
-func (g *Group) suffice(h Holders) bool {
-	var buildings []network.SlotSet
-	if g.config.Buildings != nil {
-		buildings = g.config.Buildings()
+func (g *Group) buildings() []network.SlotSet {
+	if g.config.Buildings == nil {
+		return nil
 	}
-	return h.Suffice(buildings)
+	return g.config.Buildings()
 }
 
 // mayLeaveCold reports whether the replica may install a snapshot without its cold files, and else gives the peers that have them.
 // If no peer has them all, as after a restore, waiting would make no copy sooner.
 func (g *Group) mayLeaveCold() (may bool, from network.SlotSet) {
-	h := g.holders().Without(network.SlotSet(0).With(g.config.Slot))
-	if h.Filling.Without(g.config.Slot) == 0 && !g.suffice(h) {
-		return false, g.seats().All()
+	h := g.holders().Without(g.config.Slot)
+	enough := h.Suffice(g.buildings())
+	if h.Filling.Without(g.config.Slot) == 0 {
+		return enough, g.seats().All()
 	}
-	return g.suffice(h) || h.Replicas == 0, h.Replicas
-}
-
-// mayLose reports whether the cold files allow a replica's removal. Once nobody lacks any, that is for the group's size to say.
-func (g *Group) mayLose(slot network.Slot) bool {
-	h := g.holders()
-	return h.Filling.Without(slot) == 0 || h.Filling.Has(slot) || g.suffice(h.Without(network.SlotSet(0).With(slot)))
+	return enough || h.Replicas == 0, h.Replicas
 }

@@ -47,6 +47,7 @@ func (r *Reporter) Status() *api.Status {
 			s.Replica = described
 		}
 	}
+	describeHistory(s, members, g.Holders)
 	for i, news := range gaps.Outposts {
 		o := r.describeOutpost(entry.Outpost(i), &outposts[i], here.Clock)
 		o.Overdue, o.GapUntil = durationpb.New(news.Missed), entry.Timestamp(news.Until)

@@ -129,6 +129,9 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 	if detail := r.Vault.Alarm(replicas, o.VaultLag, g.HasMajority); detail != "" {
 		alarm(status.AlarmVault, "%s", detail)
 	}
+	if detail := historyAlarm(replicas, g.Holders); detail != "" {
+		alarm(status.AlarmHistory, "%s", detail)
+	}
 	if replicas.At(r.Slot).ReceiverSilent {
 		alarm(status.AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
 	}

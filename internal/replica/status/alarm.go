@@ -28,11 +28,12 @@ const (
 	AlarmSetAside     AlarmKind = "set_aside"
 	AlarmGivenUp      AlarmKind = "given_up"
 	AlarmCurrency     AlarmKind = "currency"
+	AlarmHistory      AlarmKind = "history"
 	AlarmBuildings    AlarmKind = "buildings"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings, AlarmHistory}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

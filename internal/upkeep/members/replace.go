@@ -75,7 +75,16 @@ func retire(ctx context.Context, person operator.Person, l *lab.Lab, old lab.Rep
 	}
 	replicas := l.ReplicasAt(old.Home)
 	others, needed := slices.DeleteFunc(slices.Clone(replicas), func(r lab.Replica) bool { return r.Slot == old.Slot }), len(replicas)/2+1
-	if voters := len(probe.Voters(ctx, others, needed, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })); voters < needed {
+	answers := probe.Voters(ctx, others, needed, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })
+	if risk := historyAtRisk(l.Network.Outposts[old.Home], old, answers); risk != "" {
+		if old.PID() != 0 {
+			return operator.Unsettledf("nothing has changed, since %s; try again once `meridian status` no longer shows that", risk)
+		}
+		if err := person.Confirm(ctx, fmt.Sprintf("Now %s.\nIf its disk is sound, start it again and wait. Otherwise keep that disk, and the vault.\nReplace %s anyway?", risk, old.Name)); err != nil {
+			return err
+		}
+	}
+	if voters := len(answers); voters < needed {
 		question := fmt.Sprintf(`Only %d of the other replicas answered as voters, and the new one needs %d to join.
 If the rest are gone for good, the old one's disk may hold the last copy of acknowledged
 payments: keep it, and see 'meridian backup restore'.

@@ -82,6 +82,11 @@ func (z *resize) requireVoters(ctx context.Context, except network.Slot) error {
 			return operator.Unsettledf("nothing has changed, since the disk of %s is too full to store the change; add space there, or remove or replace that replica first", r.Name)
 		}
 	}
+	if z.settled.Has(except) {
+		if risk := historyAtRisk(z.Site(), z.Replica(z.Home, except), voters); risk != "" {
+			return operator.Unsettledf("nothing has changed, since %s; try again once `meridian status` no longer shows that", risk)
+		}
+	}
 	return nil
 }
 

@@ -1199,7 +1199,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
@@ -1447,6 +1447,10 @@ class ReplicaStatus:
     """Its disk is nearly full, so it takes no entries. It still votes."""
     changing: bool = False
     """It is being added or removed, or is no member of its outpost at all."""
+    lacking_bytes: int = 0
+    """The bytes of old files that it has yet to fetch. It votes and serves meanwhile."""
+    holds_history: bool = False
+    """It is up, and has all of the history."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1687,6 +1691,9 @@ class Status:
     """This outpost's buildings, if its network file names them."""
     incoming_details: list[IncomingDetails] = field(default_factory=list)
     """The other outposts that have sent this one's accounts payments with details."""
+    history_copies: int = 0
+    """The fewest copies that any part of the history is known to have here: the replicas with holds_history, and the vault if history_in_vault is set."""
+    history_in_vault: bool = False
 
 
 @dataclass(kw_only=True, slots=True)

@@ -1,0 +1,36 @@
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/status"
+)
+
+// stuckFor is how long no copy must have given some old data for an alarm. A peer's restart takes less.
+const stuckFor = 5 * time.Second
+
+// historyAlarm speaks only while some replica is fetching the history (R28). At other times, a missing copy has an alarm of its own.
+func historyAlarm(replicas status.Members, holders raftgroup.Holders) string {
+	if stuck := replicas.Where(func(m status.Member) bool { return m.Cold.Stuck >= stuckFor }); stuck != 0 {
+		return fmt.Sprintf("no other replica and no vault gives replica %d the old data that it lacks, so requests that need that are turned away; "+
+			"start the replicas that are down, or bring the vault back", stuck.First().Number())
+	}
+	if holders.Filling != 0 && holders.Copies() < 2 {
+		return fmt.Sprintf("the oldest history is known to be whole in only %d of the replicas and the vault, until replica %d has fetched it; "+
+			"replace no replica, and keep the vault where it is", holders.Copies(), holders.Filling.First().Number())
+	}
+	return ""
+}
+
+// describeHistory says who has all of the history.
+func describeHistory(s *api.Status, replicas status.Members, holders raftgroup.Holders) {
+	s.HistoryCopies, s.HistoryInVault = uint32(holders.Copies()), holders.Vault
+	for _, r := range s.Replicas {
+		slot := network.SlotNumbered(r.Number)
+		r.LackingBytes, r.HoldsHistory = replicas.At(slot).Cold.Lacking, holders.Replicas.Has(slot)
+	}
+}
