@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica/status"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // ColdPatience is how long one request may wait for old data that the replica has yet to fetch (R28). A look-up
@@ -47,12 +47,12 @@ func (r *Replica) submitOnceFetched(b *ledger.Batch, miss error, until time.Dura
 	})
 }
 
-// vaultHolds reports whether the leader finds that a restore from the vault would have all but the last moments.
-func vaultHolds(members status.Members) bool {
-	return members.Where(func(m status.Member) bool {
-		v := &m.Vault
-		return v.Reaches && v.Trouble == "" && v.Lag != nil && *v.Lag < vaultBehind
-	}) != 0
+// holds gives raftgroup.Config's VaultHolds.
+func (v *vaulting) holds() func([]transfer.File, func(bool)) {
+	if v.keeper == nil {
+		return nil
+	}
+	return v.keeper.Holds
 }
 
 // buildings is raftgroup.Config's Buildings.

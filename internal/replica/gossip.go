@@ -41,8 +41,6 @@ type gossip struct {
 	surveyed  atomic.Pointer[status.Member]
 	unreached atomic.Uint64
 	growth    growth
-	// vaultHolds is raftgroup.Holders' Vault, as last heard.
-	vaultHolds atomic.Bool
 
 	mu     sync.Mutex
 	latest []status.Member
@@ -125,9 +123,7 @@ func (g *gossip) record(s status.Member) {
 	g.mu.Lock()
 	g.latest[s.Slot] = s
 	g.mu.Unlock()
-	all := g.All()
-	g.space.update(all, new(g.group.Status()))
-	g.vaultHolds.Store(vaultHolds(all))
+	g.space.update(g.All(), new(g.group.Status()))
 }
 
 // All describes the outpost's replicas, and this one in any case.

@@ -103,7 +103,7 @@ func Start(c Config) (*Replica, error) {
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnColdStart: r.vault.doubt, OnFatal: c.OnFatal,
-		Cold: files, VaultHolds: r.gossip.vaultHolds.Load, Buildings: c.buildings,
+		Cold: files, VaultHolds: r.vault.holds(), Buildings: c.buildings,
 		AmendVault:         r.vault.amend(),
 		ReadVault:          r.vault.readPart(),
 		SumsExtents:        func() bool { return state.format() >= ledger.Format7 },

@@ -26,11 +26,14 @@ import (
 const stalledFill = 1
 
 // coldWorld is an aged world whose far outpost has cold files of both kinds. Replicas that start from now on fetch those at a rate.
-func coldWorld(t *testing.T, seed uint64, vaults bool, rate int64) *aged {
+func coldWorld(t *testing.T, seed uint64, vaults bool, rate int64, adjust ...func(*replica.Options)) *aged {
 	t.Parallel()
 	w := &aged{World: NewWorld(t, loop.NewSim(seed), SmallNetwork(3, 3, func() time.Duration { return lightTime })), earlier: map[*Machine]int64{}}
 	if w.makeFilesCold(rate); vaults {
 		w.AddVaults()
+	}
+	for _, f := range adjust {
+		f(&w.Options)
 	}
 	w.begin().Watch()
 	for range 3 { // a segment is cold only in a snapshot that finds it final
@@ -198,6 +201,28 @@ func TestReplacementsInARowKeepTheHistory(t *testing.T) {
 		w.Settle(Far)
 	}
 	w.finishWhole()
+}
+
+// A vault that has the whole log still can't give a file that is newer than its snapshot.
+func TestAVaultIsACopyOnlyOfTheFilesThatItHas(t *testing.T) {
+	longtest.Slow(t)
+	for name, round := range map[string]time.Duration{"it has them": time.Second, "its snapshot is old": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			w := coldWorld(t, 3, true, stalledFill, func(o *replica.Options) { o.Vault.Round, o.Group.RetainBytes = round, 4<<20 })
+			for w.AwaitVault(Far); round == time.Second && !w.Leader(Far).standing().Holders.Vault; w.Sim.Run(5 * time.Second) {
+				w.Require(len(w.batches) < 60, "the vault never has the cold files")
+				w.batches = append(w.batches, w.age(Far, 1)...)
+			}
+			for i, m := range w.Outposts[Far] {
+				w.rebuild(m)
+				w.Sim.Run(time.Second)
+				if i == 1 {
+					w.Require(m.standing().Lacking > 0 == (round == time.Second), "beside one holder and the vault, it lacks %d bytes", m.standing().Lacking)
+				}
+			}
+			w.finishWhole()
+		})
+	}
 }
 
 func TestAHolderIsNotRemovedWhileOthersDependOnIt(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -37,6 +38,9 @@ type coldFiles struct {
 	g *Group
 	*cold.Filler
 	lineage uint64
+	// asking counts the questions to the vault that are out. inVault is Holders.Vault, and any goroutine may read it.
+	asking  int
+	inVault atomic.Bool
 	// closedFor is the read that the replica is closed for. It belongs to the Raft loop.
 	closedFor *disk.ColdRead
 }

@@ -152,8 +152,8 @@ type Config struct {
 	ReadVault func(lineage uint64, p transfer.Part, done func([]byte))
 	// Cold is FS as the machine sees it. It may be nil if no file of a snapshot is ever Cold.
 	Cold *cold.FS
-	// VaultHolds, if set, is Holders.Vault. Buildings, if set, gives the slots of each building. Neither may block.
-	VaultHolds func() bool
+	// VaultHolds, if set, must say once whether ReadVault can give some files. Buildings, if set, gives the slots of each building. Neither may block.
+	VaultHolds func(files []transfer.File, done func(bool))
 	Buildings  func() []network.SlotSet
 	// AmendVault is nil if the outpost has no vault. It must call done once, on any goroutine, and must not block.
 	AmendVault func(lineage uint64, a takeover.Amendment, done func(error))

@@ -1,15 +1,19 @@
 package raftgroup
 
 import (
+	"slices"
+	"time"
+
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // Holders is who is known to have every cold file (R28). It goes by what each replica says in its heartbeats under its present Raft
 // id. So a replica that is down counts for nothing, and nor does one that is still filling in, however much it has.
 type Holders struct {
 	Replicas network.SlotSet
-	// Vault says that a restore from the vault would have them all.
+	// Vault says that a snapshot in the vault lists them all. That it could make them again from its log is not enough, since only a restore does that.
 	Vault bool
 	// Filling has the replicas that lacked some when they were last heard.
 	Filling network.SlotSet
@@ -66,7 +70,7 @@ func (g *Group) holders() (h Holders) {
 	} else if r != nil && !r.isLearner() && r.dispatched.Index >= reached {
 		h.Replicas = h.Replicas.With(self)
 	}
-	h.Vault = g.config.VaultHolds != nil && g.config.VaultHolds()
+	h.Vault = g.cold.inVault.Load()
 	return h
 }
 
@@ -79,11 +83,95 @@ func (g *Group) buildings() []network.SlotSet {
 
 // mayLeaveCold reports whether the replica may install a snapshot without its cold files, and else gives the peers that have them.
 // If no peer has them all, as after a restore, waiting would make no copy sooner.
-func (g *Group) mayLeaveCold() (may bool, from network.SlotSet) {
+func (g *Group) mayLeaveCold(inVault bool) (may bool, from network.SlotSet) {
 	h := g.holders().Without(g.config.Slot)
+	h.Vault = inVault
 	enough := h.Suffice(g.buildings())
 	if h.Filling.Without(g.config.Slot) == 0 {
 		return enough, g.seats().All()
 	}
 	return enough || h.Replicas == 0, h.Replicas
+}
+
+// confirmHolders asks again once the hot files are here, since only then is it known which files the vault must have, and a holder may have gone.
+func (r *replica) confirmHolders(then func(may bool)) {
+	g := r.g
+	if may, _ := g.mayLeaveCold(false); may || g.config.VaultHolds == nil {
+		then(may)
+		return
+	}
+	r.onFiles(func() {
+		offered, err := g.folder.readSnapshot(g.folder.path(offeredName))
+		if err != nil {
+			r.post(func() { then(false) })
+			return
+		}
+		g.cold.askVault(offered.files, func(inVault bool) {
+			r.post(func() {
+				may, _ := g.mayLeaveCold(inVault)
+				then(may)
+			})
+		})
+	})
+}
+
+// askVaultEvery is how often a replica looks whether the vault has its cold files. That costs a listing, unless either has changed.
+const askVaultEvery = 5 * time.Second
+
+// askVault calls done on the files loop, with whether the vault has those of a snapshot's files that are cold.
+func (c *coldFiles) askVault(files []transfer.File, done func(bool)) {
+	g, answered := c.g, false
+	end := func(holds bool) {
+		if !answered {
+			answered = true
+			done(holds)
+		}
+	}
+	if c.asking++; c.asking > 2 { // it hangs
+		c.asking--
+		end(false)
+		return
+	}
+	g.filesLoop.After(vaultPatience, func() { end(false) })
+	g.config.VaultHolds(onlyCold(files), func(holds bool) {
+		g.filesLoop.Post(func() {
+			c.asking--
+			end(holds)
+		})
+	})
+}
+
+// watchVault keeps inVault up to date with a replica's snapshot. It runs on the files loop, as lookInVault does.
+func (r *replica) watchVault() {
+	if !r.stopped.Load() {
+		r.lookInVault()
+		r.g.filesLoop.After(askVaultEvery, r.watchVault)
+	}
+}
+
+func (r *replica) lookInVault() {
+	c, asked := r.g.cold, r.files
+	c.askVault(asked, func(holds bool) {
+		if !r.stopped.Load() && !hasNewCold(r.files, asked) {
+			c.inVault.Store(holds)
+		}
+	})
+}
+
+// noteFiles takes the files of a new snapshot.
+func (r *replica) noteFiles(files []transfer.File) {
+	was := r.files
+	if r.files = files; r.g.config.VaultHolds != nil && hasNewCold(files, was) {
+		r.g.cold.inVault.Store(false)
+		r.lookInVault()
+	}
+}
+
+func onlyCold(files []transfer.File) []transfer.File {
+	return slices.DeleteFunc(slices.Clone(files), func(f transfer.File) bool { return !f.MayWait() })
+}
+
+func hasNewCold(files, before []transfer.File) bool {
+	_, added := transfer.Split(onlyCold(files), onlyCold(before))
+	return len(added) > 0
 }

@@ -20,7 +20,9 @@ type snapshots struct {
 	// fetching says that a fetch is under way or about to be installed, and hotOnly that it leaves out the cold files.
 	// renewing says that its purpose is only to be rid of a cold file that the others no longer have.
 	fetching, hotOnly, renewing bool
-	transferTasks               int
+	// coldFirst says that the last fetch found too few holders of the cold files.
+	coldFirst     bool
+	transferTasks int
 	// terms outlines the log up to snapshot. termsStored says that the snapshot on disk has its outline.
 	terms       Terms
 	termsStored bool
@@ -101,6 +103,7 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		err = f.writeSnapshot(s)
 	}
 	if err == nil {
+		r.noteFiles(s.files)
 		r.publishSnapshot(s)
 		index := s.point.Index
 		r.post(func() { r.compact(index) })
@@ -150,7 +153,6 @@ func (r *replica) compact(covered uint64) {
 }
 
 func (r *replica) publishSnapshot(s *stored) {
-	r.files = s.files
 	r.scrubbers.machine.Prune()
 	r.source.Publish(s.point.Index, r.g.folder.path(snapshotName), r.g.folder.state(s.generation), s.files)
 }

@@ -40,7 +40,7 @@ func (r *replica) onOffer(m *pb.Message) {
 	if r.fetching || r.g.forked() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	hotOnly, holders := r.g.mayLeaveCold()
+	hotOnly, holders := r.g.mayLeaveCold(r.g.config.VaultHolds != nil && !r.coldFirst)
 	if hotOnly {
 		holders = r.g.seats().All()
 	}
@@ -134,8 +134,12 @@ func (r *replica) startTransfers(s *stored) {
 	c, f := &r.g.config, r.g.folder
 	r.source = transfer.NewSource(c.Cold, r.g.filesLoop)
 	r.startScrubbers(s.generation)
+	r.files = s.files
 	r.publishSnapshot(s)
 	r.terms, r.termsStored = s.outline(), s.terms != nil
+	if r.g.cold.inVault.Store(false); c.VaultHolds != nil {
+		r.g.filesLoop.After(tick, r.watchVault)
+	}
 	var offered raftlog.Point
 	r.fetcher = transfer.NewFetcher(transfer.Config{
 		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
@@ -165,7 +169,17 @@ func (r *replica) startTransfers(s *stored) {
 		},
 		Done: func(err error) {
 			point := offered
-			r.post(func() { r.onFetched(point, err) })
+			r.post(func() {
+				if err != nil || !r.hotOnly || r.renewing {
+					r.onFetched(point, err)
+					return
+				}
+				r.confirmHolders(func(may bool) {
+					if r.coldFirst, r.fetching = !may, may; may {
+						r.onFetched(point, nil)
+					}
+				})
+			})
 		},
 	})
 }

@@ -114,6 +114,7 @@ type Keeper struct {
 	uploader *uploader
 	curator  *curator
 	partReader
+	holding holding
 }
 
 // site is what the jobs share.
