@@ -45,3 +45,8 @@ A disk writes one record at a time, so a payment waits for half a sync on averag
 - `TestSlowCommitsAreGathered` counted steps as commands of payments, and passed only through the 6 ms. It now leaves steps out, and has tighter limits on the waits.
 
 Three planted bugs each fail a test: counting a follower's own answer as another's, confirming a read with an earlier request, and reading without the announced index.
+
+## On separate machines
+
+One machine can't answer two questions. Does the latency hold when each replica has its own disk, kernel and real delay? And does a real loss of power, which drops what was not synced, lose nothing?
+The smallest cluster for both layouts has six machines: two in each of two buildings, one in a third, and one for the load, the vault and a dark Mars.

@@ -23,7 +23,8 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
 
   - calm_call_p50_ms, calm_call_p99_ms: acknowledgements shortly before the first fault, counted from the sending, and so without the load's late timers. With --distance, floor_ms is one round trip between buildings and one sync.
   - kill_wait_ms, pause_wait_ms: the longest that any request waited.
-  - kill_recovery_ms, pause_recovery_ms: from the fault until the median latency of every later quarter second is within twice calm_p50_ms.`,
+  - kill_recovery_ms, pause_recovery_ms: from the fault until the median latency of every later quarter second is within twice calm_p50_ms.
+  - takeover_command_ms, takeover_wait_ms: with --buildings a,a,b,b, the leader's building is lost for good, and the other takes over. These are from the start of that command until its end, and until the first answer.`,
 
 	"bench holders": `One outpost takes 400 payments a second in real time. 10,000 holders wait for news at a follower, each with a token and an HTTP/1 connection. The follower is then killed, and all of them call the leader within half a second. The phases are alone, at_follower, reconnecting and at_leader.
 

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -49,6 +52,49 @@ func (r *rig) interruptBuilding(home entry.Outpost, action, undo string, lasting
 	r.say("%s %s, with the leader", action, target)
 	r.sleep(lasting)
 	return r.faults(undo, target)
+}
+
+// isInHalves reports whether the loss of either of an outpost's buildings needs a takeover.
+func isInHalves(o network.Outpost) bool {
+	names := o.Buildings()
+	return len(names) == 2 && o.In(names[0]).Count() == o.In(names[1]).Count()
+}
+
+// operatorTakes is how long a lost building is silent before the takeover is ordered.
+const operatorTakes = time.Second
+
+// loseAHalf silences the building of an outpost's leader for good, and times a takeover by the other, as an operator would order it.
+func (r *rig) loseAHalf(home entry.Outpost, l *load) error {
+	leader, err := r.lab.Leader(r.ctx, home)
+	if err != nil {
+		return err
+	}
+	site, name := r.network.Outposts[home], r.network.Name(home)
+	lost := site.Replicas[leader.Slot].Building
+	left := slices.DeleteFunc(site.Buildings(), func(b string) bool { return b == lost })[0]
+	for _, p := range r.replicas[home] {
+		p.killed.Store(site.In(lost).Has(p.Slot)) // the takeover ends them
+	}
+	if err := r.faults("pause", name+"@"+lost); err != nil {
+		return err
+	}
+	r.say("%s@%s is lost, with the leader", name, lost)
+	r.sleep(operatorTakes)
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	ordered, silent := time.Now(), l.outposts[home].takeGap()
+	command := exec.CommandContext(r.ctx, cmp.Or(r.options.Binary, self), "replica", "takeover", name, "--building", left, "--dir", r.lab.Dir())
+	if out, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("the takeover: %w: %s", err, out)
+	}
+	r.report.Figures.add("takeover_command_ms", milliseconds(time.Since(ordered)))
+	if err := l.wait(); err != nil {
+		return err
+	}
+	r.report.Figures.add("takeover_wait_ms", milliseconds(l.outposts[home].takeGap()-silent))
+	return nil
 }
 
 // timeSync is the median time to overwrite a page and sync it, beside the network's data.

@@ -94,13 +94,13 @@ func (o *Options) memoBytes() float64 { return o.RandomMemos * workload.RandomMe
 func (o *Options) freshNetwork() *network.Network {
 	n := network.Reference()
 	n = network.Scaled(cmp.Or(o.Outposts, len(n.Outposts)), cmp.Or(o.Replicas, len(n.Outposts[0].Replicas)))
+	if o.Network != nil {
+		n = o.Network.Clone()
+	}
 	if o.Buildings != nil {
 		for i := range n.Outposts {
 			n.Outposts[i].Replicas = network.InBuildings(o.Buildings...)
 		}
-	}
-	if o.Network != nil {
-		n = o.Network.Clone()
 	}
 	n.Speed = cmp.Or(o.Speed, n.Speed)
 	if o.Leads {

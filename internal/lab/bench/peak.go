@@ -57,7 +57,13 @@ func Peak(ctx context.Context, o Options) (*Report, error) {
 		fresh, resent := r.startLoad(t), r.startLoad(again)
 
 		calm, turn := o.Duration/5, 2*o.Duration/5
-		for i, f := range leaderFaults {
+		faults := leaderFaults
+		if r.local() && isInHalves(r.network.Outposts[0]) {
+			faults = nil
+			r.sleep(time.Until(waits.began.Add(calm)))
+			r.abortOn(r.loseAHalf(0, fresh))
+		}
+		for i, f := range faults {
 			if r.local() && r.sleep(time.Until(waits.began.Add(calm+time.Duration(i)*turn))) {
 				r.abortOn(r.interruptBuilding(0, f.action, f.undo, min(leaderDown, turn/2)))
 			}
@@ -79,7 +85,7 @@ func Peak(ctx context.Context, o Options) (*Report, error) {
 			r.caveat("no leader was stopped, as the replicas are not this machine's; ack_max_ms covers any that you stop")
 			return r.drain()
 		}
-		for i, f := range leaderFaults {
+		for i, f := range faults {
 			from := calm + time.Duration(i)*turn
 			longest, recovery := disturbance(waits.between(from, from+turn), normalFactor*normal)
 			figures.add(f.action+"_wait_ms", milliseconds(longest))

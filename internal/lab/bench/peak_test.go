@@ -31,6 +31,16 @@ func TestPeakInThreeBuildings(t *testing.T) {
 	}
 }
 
+func TestPeakInTwoBuildings(t *testing.T) {
+	longtest.Only(t)
+	o := small(t, 1, 0)
+	o.Duration, o.Buildings = shortestFailover, []string{"a", "a", "b", "b"}
+	report, err := Peak(t.Context(), o)
+	if got := fields(t, report, err, "takeover_command_ms", "takeover_wait_ms"); got["takeover_wait_ms"].(float64) <= 0 {
+		t.Errorf("half of the replicas answered before the takeover: %v", got)
+	}
+}
+
 func TestRecoveryLastsUntilTheLastSlowWindowHasEnded(t *testing.T) {
 	quick, slow := []time.Duration{1, 900, 1}, []time.Duration{1, 50, 50}
 	if longest, recovery := disturbance([][]time.Duration{quick, slow, quick, slow, quick}, 2); longest != 900 || recovery != 750 {

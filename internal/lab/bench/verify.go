@@ -21,8 +21,12 @@ func (r *rig) drain() error {
 	if err != nil {
 		return err
 	}
+	now := r.lab.Reread().Network
 	return r.eachOutpost(func(home entry.Outpost) error {
 		for _, p := range r.replicas[home] {
+			if now.Outposts[home].Removed().Has(p.Slot) { // as by a takeover
+				continue
+			}
 			if err := r.awaitReplica(p, end); err != nil {
 				return err
 			}
