@@ -178,7 +178,7 @@ func (r *rig) checkDetails(at entry.Outpost, want detailsTally) (sampled []*api.
 		}
 	}
 	if got != want {
-		r.checker.Fail(check.RuleRead, "%s shows details for %d payments, which are not the %d that were sent from or to it", r.network.Name(at), got.count, want.count)
+		r.checker.Fail(check.RuleDetails, "%s shows details for %d payments, which are not the %d that were sent from or to it", r.network.Name(at), got.count, want.count)
 	}
 	return sampled, nil
 }
@@ -198,7 +198,7 @@ func (r *rig) timeSearches(sampled [][]*api.Entry) error {
 				request.Page = page.NextPage
 			}
 			if took.add(time.Since(start), 1); !found {
-				r.checker.Fail(check.RuleRead, "a search for %q at %s lacks %s", request.Text, r.network.Name(entry.Outpost(at)), e.Id)
+				r.checker.Fail(check.RuleDetails, "a search for %q at %s lacks %s", request.Text, r.network.Name(entry.Outpost(at)), e.Id)
 			}
 		}
 	}
