@@ -143,7 +143,7 @@ func (f *KeyFinder) AppendKey(dst []byte, serial uint64, byPayee bool) (_ []byte
 		}
 		// Reading on costs less than a search, unless there may be more than a few pages to pass.
 		const near = 1024
-		if !searched && (f.next == 0 || place-f.place > near) {
+		if !searched && f.next <= f.Log.pages && (f.next == 0 || place-f.place > near) {
 			after, err := f.Log.file.Search(f.Log.pages, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > place })
 			if f.next, searched = max(f.next, after-1), true; err != nil {
 				return dst, err
