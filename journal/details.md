@@ -41,6 +41,12 @@ With texts of eight words that alone allows 750,000 payments a second, before th
 Now the apply loop only hashes a record and queues it. Another loop codes the queue in order, and a reader that finds records waiting codes them first, so every replica still writes the same pages.
 That also removed the copies. The coder is one thread, so such texts still bound an outpost to about 750,000 a second.
 
+A lock for each queued record then showed in the profile of `bench capacity --references`. An atomic instruction waits for earlier stores, and a batch's rows are written so that those overlap.
+Queueing once for each command took the details' share of the apply loop from about 175 ns a payment to 115.
+
+With one replica and its load on the same four cores, that bench took 526,000 to 634,000 payments a second with references, and 787,000 to 1,010,000 without. All four cores were busy.
+Of the replica's CPU, the coder took 10%, and the index for searches 15%. The history, with its details, took 28.4 bytes a payment in place of 5.3.
+
 ## The index
 
 `bank_keys` finds a page by binary search, which needs one rising key for the whole file. Here pages of many sources are mixed, and parcels come in any order.
@@ -68,6 +74,14 @@ The flag is an extra field, and extra fields had been rare. With it on every ent
 3. The ingest job read every entry once more, for holds and for the last one with details. It now reads one run of each stream. The profile put that at 15 ns.
 
 On a link the flag costs nothing in a block that lacks it, at most 8 bytes in one whose entries all have it, and a bit an entry where half do.
+
+## Checks
+
+The simulator's clients give three payments in four details, and follow feeds for them, in four tests: under every fault with full disks and cold files, with restores, with joins and retirements, and with moves.
+The first 123 seeds found nothing. That might mean a blind check, so eleven rules were each taken out of the code in turn, against the ledger's own tests.
+Five went unnoticed at first. The tests now catch four of them. The fifth was noting entries that come back after a restore, which the range's reach to the last cut makes up for, except in a leaver's wait.
+
+Not built: messages between banks. A record needs no amount, so such an entry needs only a kind of its own and a place in `takesDetails`.
 
 ## Changes to the design
 

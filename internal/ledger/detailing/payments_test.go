@@ -107,6 +107,15 @@ func TestEveryKindOfPaymentKeepsItsDetails(t *testing.T) {
 	}
 }
 
+func TestACaptureGetsTheDetailsOfAHoldInItsOwnCommand(t *testing.T) {
+	earth := NewFoundedOutposts(t)[Earth]
+	answers := earth.Submit(&ledger.Batch{Requests: []ledger.Request{
+		{Kind: entry.Hold, From: payer, To: payee, Amount: 9, Release: ledger.ReleaseAfter(Day), Key: "h", Details: invoice("a")},
+		{Kind: request.Capture, From: payer, To: payee, Amount: 5, Key: "c", Of: &entry.ID{Number: earth.Count(Earth) + 1}},
+	}})
+	wantDetails(t, earth, Earth, answers[1].Number, entry.DetailsPresent, invoice("a"))
+}
+
 func TestAKeyStandsForItsDetailsToo(t *testing.T) {
 	earth := NewFoundedOutposts(t)[Earth]
 	r := ledger.Request{From: payer, To: payee, Amount: 1, Key: "k", Details: invoice("a")}

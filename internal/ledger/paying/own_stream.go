@@ -136,9 +136,10 @@ func (own *OwnStream) follow(e *entry.Entry) {
 	}
 }
 
-// Flush hands the new entries to the store.
+// Flush hands the new entries to the store, and their details to the log.
 func (own *OwnStream) Flush() {
 	if ss := own.Streams; len(own.unflushed) > 0 {
+		own.Details.Log.Flush()
 		ss.Store.Append(ss.Home, own.unflushed)
 		ss.View = ss.View.Extend(ss.Home)
 		own.Unpublished.Store(true)

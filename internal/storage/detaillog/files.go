@@ -152,7 +152,7 @@ func (l *Log) Maintain() (more bool, _ error) {
 // Checkpoint captures the full pages at some time. The result makes them durable and lists their files, beside later changes.
 func (l *Log) Checkpoint(now entry.Time) (sync func() ([]disk.File, error)) {
 	var pages, cold int64
-	l.enqueue(0, change{do: func(b *book) { pages, cold = b.pages, b.coldPages(now) }})
+	l.enqueue(0, func(b *book) { pages, cold = b.pages, b.coldPages(now) })
 	return func() (files []disk.File, _ error) {
 		f := &l.files
 		if _, err := l.Maintain(); err != nil {

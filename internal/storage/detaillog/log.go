@@ -26,6 +26,8 @@ type Log struct {
 	// hash stands for all that has been added, and last is by destination: the latest key that Add has had. They belong to the loop that adds.
 	hash uint64
 	last [entry.MaxOutposts]uint64
+	// staged has what Add has been given since the last Flush, or is nil. It belongs to that loop too.
+	staged *[]sourced
 
 	// added counts the records since the log was opened, and maintained those of them that Maintain has dealt with.
 	added, maintained atomic.Int64
@@ -34,46 +36,41 @@ type Log struct {
 
 	// queueMu guards queue. mu comes first.
 	queueMu sync.Mutex
-	queue   []change
+	queue   []func(*book)
 
-	// mu guards book and spare, which is the queue's other half.
-	mu    sync.Mutex
-	book  book
-	spare []change
+	// mu guards book.
+	mu   sync.Mutex
+	book book
 
 	files folder
 }
 
-// change is one record, or else something that do does.
-type change struct {
+type sourced struct {
 	source Source
-	record Record
-	do     func(*book)
+	Record
 }
 
-func (l *Log) enqueue(records int, c change) {
+var stages = sync.Pool{New: func() any { return new([]sourced) }}
+
+// enqueue queues a change of so many records, after all that has been added.
+func (l *Log) enqueue(records int, change func(*book)) {
+	l.Flush()
 	l.queueMu.Lock()
-	l.queue = append(l.queue, c)
+	l.queue = append(l.queue, change)
 	l.queueMu.Unlock()
 	l.added.Add(int64(records))
 }
 
-// lock locks the book, with all that has been added so far.
+// lock locks the book, with all that has been queued so far.
 func (l *Log) lock() *book {
 	l.mu.Lock()
 	l.queueMu.Lock()
 	queue := l.queue
-	l.queue = l.spare
+	l.queue = nil
 	l.queueMu.Unlock()
-	for i := range queue {
-		if c := &queue[i]; c.do != nil {
-			c.do(&l.book)
-		} else {
-			l.book.add(l.book.find(c.source), 0, &c.record)
-		}
+	for _, change := range queue {
+		change(&l.book)
 	}
-	clear(queue)
-	l.spare = queue[:0]
 	return &l.book
 }
 
@@ -89,14 +86,37 @@ func hashRecord(hash uint64, source Source, r *Record) uint64 {
 }
 
 // Add appends a record of the outpost's own stream, whose keys must rise. The record's texts are kept for a moment.
+// Readers see it after Flush. A lock for each record would stall the stores that a batch's rows overlap.
 func (l *Log) Add(source Source, r *Record) error {
 	last := &l.last[source.To]
 	if r.Key <= *last {
 		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, *last)
 	}
-	*last, l.hash = r.Key, hashRecord(l.hash, source, r)
-	l.enqueue(1, change{source: source, record: *r})
+	if *last = r.Key; l.staged == nil {
+		l.staged = stages.Get().(*[]sourced)
+	}
+	*l.staged = append(*l.staged, sourced{source, *r})
 	return nil
+}
+
+// Flush queues the records that Add has been given.
+func (l *Log) Flush() {
+	staged := l.staged
+	if staged == nil {
+		return
+	}
+	l.staged = nil
+	for i := range *staged {
+		l.hash = hashRecord(l.hash, (*staged)[i].source, &(*staged)[i].Record)
+	}
+	l.enqueue(len(*staged), func(b *book) {
+		for i := range *staged {
+			b.add(b.find((*staged)[i].source), 0, &(*staged)[i].Record)
+		}
+		clear(*staged)
+		*staged = (*staged)[:0]
+		stages.Put(staged)
+	})
 }
 
 // Run is some records of another stream, whose keys rise. A source's runs may come in any order.
@@ -117,23 +137,27 @@ func NewRun(source Source, records []Record) Run {
 
 // AddRun appends a run.
 func (l *Log) AddRun(run Run) {
+	l.Flush()
 	l.hash = hashRecord(l.hash, run.source, &Record{Key: run.hash})
-	l.enqueue(len(run.records), change{do: func(b *book) {
+	l.enqueue(len(run.records), func(b *book) {
 		s := b.find(run.source)
 		shelf := s.shelfFor(run.records[0].Key)
 		for i := range run.records {
 			b.add(s, shelf, &run.records[i])
 		}
-	}})
+	})
 }
 
 // KeepLocal says that the apply loop may read the records that follow until some time, so their files are not cold before then.
 func (l *Log) KeepLocal(now, until entry.Time) {
-	l.enqueue(0, change{do: func(b *book) { b.keepLocal(now, until, l.files.filePages) }})
+	l.enqueue(0, func(b *book) { b.keepLocal(now, until, l.files.filePages) })
 }
 
-// Hash stands for all the records. It is 0 only if there are none.
-func (l *Log) Hash() uint64 { return l.hash }
+// Hash stands for all the records. It is 0 only if there are none. Only the loop that adds may call it.
+func (l *Log) Hash() uint64 {
+	l.Flush()
+	return l.hash
+}
 
 // Code codes the records that are queued, and leaves the pages to Maintain.
 func (l *Log) Code() {
@@ -154,11 +178,11 @@ func (l *Log) Pages() int64 {
 // Freeze captures all that is not in the full pages, for a snapshot. The result appends that, and runs beside later changes.
 // The snapshot must list the files of a Checkpoint that was taken along with it.
 func (l *Log) Freeze() func(dst []byte) []byte {
-	state := wire.Uint(nil, l.hash)
+	state := wire.Uint(nil, l.Hash())
 	for _, key := range l.last {
 		state = wire.Uint(state, key)
 	}
-	l.enqueue(0, change{do: func(b *book) { state = b.append(state) }})
+	l.enqueue(0, func(b *book) { state = b.append(state) })
 	return func(dst []byte) []byte {
 		l.Code()
 		return append(dst, state...)

@@ -2,8 +2,12 @@ package detaillog
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,7 +54,7 @@ func fill(t *testing.T, l *Log, runs []int) {
 		for key := last + 2; key <= last+100; key += 2 {
 			must(t, l.Add(ownSource, new(recordOf(key))))
 		}
-		if run%3 == 0 {
+		if l.Flush(); run%3 == 0 {
 			_, err := l.Maintain()
 			must(t, err)
 		}
@@ -132,4 +136,49 @@ func TestSerialsMustRise(t *testing.T) {
 	if l.Add(ownSource, new(recordOf(5))) == nil {
 		t.Error("a serial got details twice")
 	}
+}
+
+func TestReadsAndCheckpointsRunBesideChanges(t *testing.T) {
+	l := openLog(t, vfs.NewMem(), nil)
+	var flushed atomic.Uint64
+	var done atomic.Bool
+	var others sync.WaitGroup
+	again := func(f func() error) {
+		others.Go(func() {
+			for !done.Load() {
+				if err := f(); err != nil {
+					t.Error(err)
+					return
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	again(func() error { _, err := l.Maintain(); return err })
+	again(func() error {
+		last, r := flushed.Load(), l.Reader()
+		defer r.Close()
+		for _, key := range []uint64{last, (last + 1) / 2} {
+			if got, _, err := r.Find(ownSource, key); err != nil || key > 0 && got != recordOf(key) {
+				return fmt.Errorf("key %d gave %+v: %w", key, got, err)
+			}
+		}
+		return nil
+	})
+	saved := make(chan error, 1)
+	saved <- nil
+	for key := uint64(1); key <= 2000; key++ {
+		if must(t, l.Add(ownSource, new(recordOf(key)))); key%7 == 0 {
+			l.Flush()
+			flushed.Store(key)
+		}
+		if key%300 == 0 {
+			must(t, <-saved)
+			state, sync := l.Freeze(), l.Checkpoint(0)
+			go func() { _, err := sync(); state(nil); saved <- err }()
+		}
+	}
+	done.Store(true)
+	others.Wait()
+	must(t, errors.Join(<-saved, l.Close()))
 }
