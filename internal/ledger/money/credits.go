@@ -46,9 +46,9 @@ func newlySpendable(before, after, other entry.Total) entry.Amount {
 // FinalCreditsOf gives the final credits of many accounts, sooner than one by one. A step's background work needs no lock for it.
 func (as *Accounts) FinalCreditsOf(ids []entry.Account) []entry.Total {
 	totals, high := make([]entry.Total, len(ids)), as.finalHighWords()
-	as.Parallel(len(ids)/shareFlows+1, func(share int) {
-		first := share * shareFlows
-		as.table.read(ids[first:min(first+shareFlows, len(ids))], func(i int, a *Account) {
+	as.Parallel(len(ids)/shareRows+1, func(share int) {
+		first := share * shareRows
+		as.table.read(ids[first:min(first+shareRows, len(ids))], func(i int, a *Account) {
 			totals[first+i] = entry.Total{Hi: high[ids[first+i]].credits, Lo: a.low.credits}
 		})
 	})
@@ -96,5 +96,7 @@ func (as *Accounts) CountCredits(flows []history.Flow) {
 	}
 }
 
-// CreditsHash is to the final and the advised credits what Hash is to the accounts.
-func (as *Accounts) CreditsHash() uint64 { return as.shown.credits + as.shown.advised }
+// CreditsHash is the sum of the hashes of the credits that Hash and ArrivedHash leave out.
+func (as *Accounts) CreditsHash() uint64 {
+	return as.shown.credits + as.shown.advised + as.shown.arrived - as.ArrivedHash()
+}

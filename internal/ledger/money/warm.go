@@ -25,15 +25,8 @@ func (as *Accounts) Warm(soon, later entry.Account) {
 // warmAtOnce is how many rows are fetched together, when many are due.
 const warmAtOnce = 32
 
-// warmRow starts to fetch an account, and gives its row or -1.
-func (as *Accounts) warmRow(id entry.Account) int {
-	row, found := as.table.stored.Lookup(id)
-	if !found {
-		return -1
-	}
-	as.table.stored.Values().At(row).warm()
-	return row
-}
+// warmRow starts to fetch an account.
+func (as *Accounts) warmRow(id entry.Account) { as.table.stored.Find(id).warm() }
 
 func (a *Account) warm() {
 	if a != nil { // or the compiler's own check would read the account, and wait for it
