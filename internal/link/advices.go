@@ -14,9 +14,8 @@ import (
 // the way keeps the newest chunk of each index, whoever wrote it, until the receiver reports
 // holding the entries that the chunk sums up.
 
-// Payments wait for about 50 µs for each chunk in a step. So a step takes usualTakenAdvices, or a
-// quarter of those that wait if that is more, up to maxTakenAdvices.
-const usualTakenAdvices, maxTakenAdvices = 128, 1024
+// maxTakenAdvices bounds the chunks in a step, at about a megabyte.
+const maxTakenAdvices = 1024
 
 const (
 	// adviceRound is how long a round should take, and so how much later than the first account the last can spend.
@@ -48,11 +47,25 @@ func adviceShares(chunks int, airtime time.Duration, lit bool) chunkShares {
 // advices is the chunks that this replica has heard, or that its outpost has written.
 type advices struct {
 	lastClosing uint64
-	passing     [entry.MaxOutposts]newestChunks // by receiver
+	passing     [adviceKinds][entry.MaxOutposts]newestChunks // by receiver
 
 	mu sync.Mutex
 	// waiting is for this outpost. A follower keeps them too, in case the leader is lost before it commits them.
-	waiting newestChunks
+	waiting [adviceKinds]newestChunks
+}
+
+// A recent advice has lists and a rotation of its own, so that new credits don't wait for a round of millions of accounts.
+const (
+	recentAdvice = iota
+	wholeAdvice
+	adviceKinds
+)
+
+func kindOf(c advice.Chunk) int {
+	if c.Recent {
+		return recentAdvice
+	}
+	return wholeAdvice
 }
 
 // newestChunks is by index. A chunk that is missing has no Header.
@@ -102,31 +115,26 @@ func (l *Links) acceptAdvice(c advice.Chunk) {
 	switch a := &l.advices; {
 	case c.LastClosing != a.lastClosing || c.Author == l.Home:
 	case c.Receiver != l.Home:
-		a.passing[c.Receiver].keep(c)
+		a.passing[kindOf(c)][c.Receiver].keep(c)
 	default:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.waiting.keep(c)
+		a.waiting[kindOf(c)].keep(c)
 	}
 }
 
 func (a *advices) take() (chunks []advice.Chunk) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	waiting := 0
-	for _, c := range a.waiting {
-		if c.Header != nil {
-			waiting++
-		}
+	for kind := range a.waiting {
+		a.waiting[kind].remove(func(c advice.Chunk) bool {
+			if len(chunks) == maxTakenAdvices {
+				return false
+			}
+			chunks = append(chunks, c)
+			return true
+		})
 	}
-	most := min(max(usualTakenAdvices, waiting/4), maxTakenAdvices)
-	a.waiting.remove(func(c advice.Chunk) bool {
-		if len(chunks) == most {
-			return false
-		}
-		chunks = append(chunks, c)
-		return true
-	})
 	return chunks
 }
 
@@ -136,22 +144,25 @@ func (l *Links) followAdvices(h *Holdings) {
 	a.lastClosing = h.Incarnations.Closings.ID()
 	outdated := func(c advice.Chunk) bool { return c.Author == l.Home || !l.adviceNeeded(c.Header) }
 	for to := range l.in {
-		a.passing[to].remove(outdated)
+		a.passing[recentAdvice][to].remove(outdated)
+		a.passing[wholeAdvice][to].remove(outdated)
 	}
 	for _, chunks := range h.Advices {
 		if len(chunks) > 0 && l.adviceNeeded(chunks[0].Header) {
 			for _, c := range chunks {
-				a.passing[c.Receiver].keep(c)
+				a.passing[kindOf(c)][c.Receiver].keep(c)
 			}
 		}
 	}
 	for to := range l.in {
-		a.passing[to].trim()
+		a.passing[recentAdvice][to].trim()
+		a.passing[wholeAdvice][to].trim()
 	}
 	if !l.leading {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.waiting.remove(outdated)
+		a.waiting[recentAdvice].remove(outdated)
+		a.waiting[wholeAdvice].remove(outdated)
 	}
 }
 
@@ -184,15 +195,15 @@ type adviceCursor struct {
 
 func lastAccount(c advice.Chunk) entry.Account { return entry.NewAccount(c.Receiver, c.UpTo) }
 
-// appendAdviceChunks adds the chunks that are due. Advices for several outposts share one rotation.
-func (s *liveLane) appendAdviceChunks(payload []byte, now time.Duration) []byte {
-	r := &s.adviceRotation
+// appendAdviceChunks adds the chunks of one kind that are due. Advices for several outposts share one rotation.
+func (s *liveLane) appendAdviceChunks(kind int, payload []byte, now time.Duration) []byte {
+	r := &s.adviceRotations[kind]
 	if now < r.due {
 		return payload
 	}
 	clear(r.chunks)
 	chunks, based := r.chunks[:0], 0
-	for to, list := range s.advices.passing[:len(s.in)] {
+	for to, list := range s.advices.passing[kind][:len(s.in)] {
 		if len(list) == 0 || !s.leadsTowards(entry.Outpost(to)) {
 			continue
 		}

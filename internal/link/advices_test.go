@@ -130,7 +130,9 @@ func (w *world) covers(to entry.Outpost) func() bool {
 	w.outposts[to].advices = nil
 	return func() bool {
 		for _, c := range w.outposts[to].advices {
-			coverage = coverage.With(c, c.Base)
+			if !c.Recent {
+				coverage = coverage.With(c, c.Base)
+			}
 		}
 		w.outposts[to].advices = nil
 		return coverage.Through() != 0
@@ -152,6 +154,24 @@ func TestAMillionAccountsAreAdvisedInTwoMinutesOrAQuarterOfTheLink(t *testing.T)
 			t.Errorf("at %d bit/s a round took only %v", rate, took)
 		}
 	}
+}
+
+func TestARecentAdviceDoesNotWaitForARoundOfAMillionAccounts(t *testing.T) {
+	longtest.Slow(t)
+	const delay = time.Minute
+	w := newWorld(t, pair(delay, 2_000_000), 1, 1, Options{})
+	w.run(3 * delay)
+	w.grow(earth1, 100e6, earth1)
+	whole := w.adviseSince(1, earth1, earth2, 1<<40, 1_000_000, 1)
+	w.until(delay+3*time.Minute, w.covers(earth2))
+	for range 5 {
+		h := *whole[0].Header
+		h.Through = entry.Stamp(w.now())
+		recent := advice.CutRecent(&h, whole[0].Through, slices.Values([]advice.Credit{{Account: entry.NewAccount(earth2, 777_777), Total: entry.Total{Lo: 1 << 28}}}))
+		w.outposts[earth1].holdings.Advices, w.outposts[earth2].advices = [][]advice.Chunk{whole, recent}, nil
+		w.until(delay+time.Minute, w.advised(recent))
+	}
+	w.until(delay+20*time.Minute, w.covers(earth2)) // the whole one goes on
 }
 
 func TestARoundMissesNoAccountWhileTheAdviceIsCutAnew(t *testing.T) {

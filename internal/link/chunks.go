@@ -27,7 +27,11 @@ type rotation struct {
 
 // appendChunks adds the chunks that are due to a live payload.
 func (s *liveLane) appendChunks(payload []byte, now time.Duration) []byte {
-	return s.appendAdviceChunks(s.appendContactsChunks(payload, now), now)
+	payload = s.appendContactsChunks(payload, now)
+	for kind := range adviceKinds {
+		payload = s.appendAdviceChunks(kind, payload, now)
+	}
+	return payload
 }
 
 // rotate adds those of count chunks that are due. Chunks that join the list's end belong to the last round.

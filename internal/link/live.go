@@ -125,7 +125,7 @@ type passState struct {
 	nextFlush   time.Duration
 	announcing
 	standbyLoad
-	adviceRotation adviceCursor
+	adviceRotations [adviceKinds]adviceCursor
 }
 
 func (s *liveLane) breakOff() {

@@ -5,6 +5,7 @@
 // chunks. Each has the whole header and its own accounts, so it can be used without the others.
 //
 // An advice leaves out the accounts that were not paid after its base, which is a stamp that the receiver has confirmed.
+// That word takes a round trip. So beside a large advice goes a recent one, whose base is only minutes old.
 package advice
 
 import (
@@ -31,6 +32,9 @@ const chainsMark = baseMark + 1
 
 // grownMark begins a header that states its number of outposts.
 const grownMark = chainsMark + 1
+
+// recentMark begins a chunk of a recent advice.
+const recentMark = grownMark + 1
 
 // Chain is the start of a stream's chained hash. It only has to tell apart branches that arose by accident, and every chunk repeats it.
 type Chain [4]byte
@@ -123,6 +127,8 @@ type Chunk struct {
 	// the stamp Base. That must be 0 until every outpost reads format 5.
 	After, UpTo uint32
 	Base        entry.Stamp
+	// Recent means that links keep it apart from the receiver's other advice. It must be false until every outpost reads format 7.
+	Recent bool
 	// Encoded is the whole chunk, as Read takes it.
 	Encoded []byte
 }
@@ -138,15 +144,28 @@ func Cut(h *Header, credits []Credit) []Chunk {
 }
 
 // CutSince is Cut with a base. An advice with a base has a chunk even if nobody was paid, since that is news too.
-func CutSince(h *Header, base entry.Stamp, credits iter.Seq[Credit]) (chunks []Chunk) {
+func CutSince(h *Header, base entry.Stamp, credits iter.Seq[Credit]) []Chunk {
+	return cut(Chunk{Header: h, Base: base}, credits)
+}
+
+// CutRecent is CutSince for a recent advice.
+func CutRecent(h *Header, base entry.Stamp, credits iter.Seq[Credit]) []Chunk {
+	return cut(Chunk{Header: h, Base: base, Recent: true}, credits)
+}
+
+func cut(like Chunk, credits iter.Seq[Credit]) (chunks []Chunk) {
+	h, base := like.Header, like.Base
 	var buf []byte
 	part, after := make([]Credit, 0, ChunkAccounts), uint32(0)
 	end := func(upTo uint32) {
-		if buf = buf[:0]; base != 0 {
+		if buf = buf[:0]; like.Recent {
+			buf = append(buf, recentMark)
+		}
+		if base != 0 {
 			buf = wire.Int(append(buf, baseMark), base)
 		}
 		buf = appendCredits(wire.Uint(wire.Uint(wire.Uint(h.Append(buf), len(chunks)), after), upTo-after), after, part)
-		chunks = append(chunks, Chunk{Header: h, Index: len(chunks), After: after, UpTo: upTo, Base: base, Encoded: slices.Clone(buf)})
+		chunks = append(chunks, Chunk{Header: h, Index: len(chunks), After: after, UpTo: upTo, Base: base, Recent: like.Recent, Encoded: slices.Clone(buf)})
 		part, after = part[:0], upTo
 	}
 	for credit := range credits {
@@ -186,22 +205,23 @@ func appendCredits(dst []byte, last uint32, credits []Credit) []byte {
 // HeaderOf decodes only the header of a chunk.
 func HeaderOf(data []byte, founders int) (*Header, error) {
 	r := wire.Reader{Rest: data}
-	_, h := readStart(&r, founders)
-	return h, r.Err()
+	c := readStart(&r, founders)
+	return c.Header, r.Err()
 }
 
-func readStart(r *wire.Reader, founders int) (base entry.Stamp, _ *Header) {
-	if skipMark(r, baseMark) {
-		base = entry.Stamp(r.Int())
+func readStart(r *wire.Reader, founders int) (c Chunk) {
+	if c.Recent = skipMark(r, recentMark); skipMark(r, baseMark) {
+		c.Base = entry.Stamp(r.Int())
 	}
-	return base, ReadHeader(r, founders)
+	c.Header = ReadHeader(r, founders)
+	return c
 }
 
 // Read decodes a chunk, which keeps data. It is safe on any input.
 func Read(data []byte, founders int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
-	base, h := readStart(&r, founders)
-	c := Chunk{Header: h, Base: base, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
+	c := readStart(&r, founders)
+	c.Index, c.After, c.Encoded = int(r.Below(maxChunks)), uint32(r.Below(entry.MaxAccountNumber)), data
 	c.UpTo = c.After + uint32(r.Below(uint64(entry.MaxAccountNumber-c.After)+1))
 	credits := make([]Credit, 0, ChunkAccounts)
 	for last := uint64(c.After); len(r.Rest) > 0; {
@@ -216,7 +236,7 @@ func Read(data []byte, founders int) (Chunk, []Credit, error) {
 		}
 		for range n {
 			last++
-			credits = append(credits, Credit{entry.NewAccount(h.Receiver, uint32(last)), entry.Total{Hi: high, Lo: r.Uint()}})
+			credits = append(credits, Credit{entry.NewAccount(c.Receiver, uint32(last)), entry.Total{Hi: high, Lo: r.Uint()}})
 		}
 	}
 	return c, credits, r.Err()

@@ -98,9 +98,12 @@ func (ad *Adviser) draft(next *intake.Step) error {
 	if next.Behind == 0 && ad.Author.Drafts == nil {
 		return nil
 	}
-	view := ad.Streams.View
+	view, large := ad.Streams.View, 0
+	if ad.Streams.CommonFormat >= formats.V7 {
+		large = largeAdvice
+	}
 	return ad.Author.Schedule(&Outlook{
-		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed, KeepsAhead: ad.Format.Get() >= formats.V6,
+		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed, Large: large, KeepsAhead: ad.Format.Get() >= formats.V6,
 		Behind: next.Behind, Usable: ad.Roster.Bounds(ad.Order.Usable(ad.Home)), Now: ad.Order.Reading, StepEntries: next.Limit,
 		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money

@@ -33,6 +33,13 @@ const (
 	roundPerListed  = 60 * time.Microsecond
 )
 
+// A link repeats an advice of largeAdvice accounts less often than every 40 s, so from there on new credits go in a recent advice too.
+// That lists who was paid in the time between two whole rounds and recentSlack, so it is sent a few times and joins on to any whole advice.
+const (
+	largeAdvice = 1 << 14
+	recentSlack = 2 * time.Minute
+)
+
 // Draft is the small part of the advice that is being kept up for one outpost. Its fields are part of the stored format.
 type Draft struct {
 	Receiver entry.Outpost
@@ -58,6 +65,15 @@ type Draft struct {
 	// These leave it to the step's work to read the final credits: of the accounts that the totals have, and of all others.
 	SkipsToFinal bool `json:",omitempty"`
 	ListsAll     bool `json:",omitempty"`
+
+	// The rest is zero until every outpost reads format 7, and while the advice is small.
+
+	// Window is how far back the round's recent advice goes, and ListedRecent how many accounts the last one had.
+	Window       time.Duration `json:",omitempty"`
+	ListedRecent int           `json:",omitempty"`
+	// OnlyRecent means that the round writes nothing else, as none does that starts before WholeDue.
+	OnlyRecent bool       `json:",omitempty"`
+	WholeDue   entry.Time `json:",omitempty"`
 }
 
 // Author is an outpost's drafts.
@@ -71,8 +87,11 @@ type Author struct {
 	Drafts []Draft
 	// These are by receiver. Advices are not stored, since the next round writes them again.
 	totals  [entry.MaxOutposts]*totals
-	advices [entry.MaxOutposts][]advice.Chunk
+	advices [entry.MaxOutposts]written
 }
+
+// written is the newest advices for one outpost. Either may be nil.
+type written struct{ whole, recent []advice.Chunk }
 
 // Outlook is what a step knows.
 type Outlook struct {
@@ -81,6 +100,8 @@ type Outlook struct {
 	// Based means that advices may have a base. Confirmed is then that of the step.
 	Based     bool
 	Confirmed []entry.Stamp
+	// Large is the accounts in an advice from which a recent one goes beside it, or 0 if none may.
+	Large int
 	// KeepsAhead means that a draft which is far ahead of the final history doesn't wait for it. Before format 6 it did.
 	KeepsAhead bool
 	// Usable is each stream's usable watermark. Limit bounds every advice besides.
@@ -104,7 +125,7 @@ func (a *Author) Schedule(o *Outlook) error {
 		}
 		if o.Behind&(1<<to) == 0 || to == a.Home {
 			// It may fall behind again, and a draft can stand for weeks of entries.
-			if a.advices[to], d.Goal, d.Due = nil, nil, 0; d.Summed == nil || d.Through <= o.Final.Stamp {
+			if a.advices[to], d.Goal, d.Due, d.WholeDue = (written{}), nil, 0, 0; d.Summed == nil || d.Through <= o.Final.Stamp {
 				a.totals[to] = nil
 				continue
 			}
@@ -122,7 +143,8 @@ func (a *Author) Schedule(o *Outlook) error {
 func (a *Author) startRound(d *Draft, o *Outlook) error {
 	d.Due = o.Now.Add(max(leastRound, time.Duration(o.Accounts.Len())*roundPerAccount))
 	if o.Based {
-		d.Due, d.Base = o.Now.Add(max(leastRound, time.Duration(d.Listed)*roundPerListed)), max(d.Base, 1)
+		d.pace(o)
+		d.Base = max(d.Base, 1)
 		if o.Confirmed != nil && o.Confirmed[d.Receiver] > 0 {
 			d.Base = o.Confirmed[d.Receiver]
 		}
@@ -154,6 +176,19 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 		d.Goal, err = d.countsAt(o.Streams, d.Through)
 	}
 	return err
+}
+
+// pace says what a round with a base writes, and when the next is due.
+func (d *Draft) pace(o *Outlook) {
+	every := max(leastRound, time.Duration(d.Listed)*roundPerListed)
+	if d.Due = o.Now.Add(every); o.Large == 0 || d.Listed < o.Large {
+		d.Window, d.ListedRecent, d.OnlyRecent, d.WholeDue = 0, 0, false, 0
+		return
+	}
+	if d.Window, d.OnlyRecent = every+recentSlack, o.Now < d.WholeDue; !d.OnlyRecent {
+		d.WholeDue = d.Due
+	}
+	d.Due = min(d.WholeDue, o.Now.Add(max(leastRound, time.Duration(d.ListedRecent)*roundPerListed)))
 }
 
 // costOfSkipping is how many entries could be summed in the time that startFromFinal takes.
@@ -233,11 +268,13 @@ func (a *Author) Behind() (outposts uint64) {
 	return outposts
 }
 
-// Advices gives the newest advice for each outpost that is behind.
+// Advices gives the newest advices for each outpost that is behind.
 func (a *Author) Advices() (all [][]advice.Chunk) {
 	for _, d := range a.Drafts {
-		if chunks := a.advices[d.Receiver]; chunks != nil {
-			all = append(all, chunks)
+		for _, chunks := range [...][]advice.Chunk{a.advices[d.Receiver].whole, a.advices[d.Receiver].recent} {
+			if chunks != nil {
+				all = append(all, chunks)
+			}
 		}
 	}
 	return all

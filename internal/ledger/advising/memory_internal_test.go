@@ -25,7 +25,7 @@ func authorOfWages() *Author {
 	}
 	paid.flush()
 	h := &advice.Header{Receiver: 1, Through: 1 << 60, Counts: []entry.Number{wages, 0}}
-	a.advices[1] = advice.CutSince(h, 1, a.totals[1].paidAfter(1, new(int)))
+	a.advices[1].whole = advice.CutSince(h, 1, a.totals[1].paidAfter(1, new(int)))
 	return a
 }
 
@@ -61,7 +61,7 @@ func TestAnAdvisedAccountTakesThePromisedMemoryAtTheReceiver(t *testing.T) {
 	a := authorOfWages()
 	for name, newsPerChunk := range map[string]int{"whole chunks": advice.ChunkAccounts, "a chunk for each account": 1} {
 		before, accounts := heapEach(), money.New(1)
-		for _, chunk := range a.advices[1] {
+		for _, chunk := range a.advices[1].whole {
 			_, credits, _ := advice.Read(chunk.Encoded, 2)
 			for news := range slices.Chunk(credits, newsPerChunk) {
 				h, _ := advice.HeaderOf(chunk.Encoded, 2)

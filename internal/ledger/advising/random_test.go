@@ -160,3 +160,49 @@ func (w *world) check(t *testing.T, chunk []byte) (leftOut int) {
 	}
 	return max(len(got)-len(credits), 0)
 }
+
+// The receiver confirms nothing, and hears the first whole advice and then only recent ones.
+func TestRecentAdvicesAloneKeepALargeAdviceUpToDate(t *testing.T) {
+	const accounts, second = 400, entry.Stamp(time.Second)
+	rng, w := rand.New(rand.NewPCG(1, 0)), new(world)
+	a, now := &Author{Final: w}, 600*second
+	pay := func(number uint32) {
+		now++
+		w.streams[0] = append(w.streams[0], entry.Entry{Stamp: now, From: entry.NewAccount(0, 1), To: entry.NewAccount(behind, number), Amount: 1 + entry.Amount(rng.Int64N(1<<62))})
+	}
+	for n := range uint32(accounts) {
+		pay(n + 1)
+	}
+	var coverage advice.Coverage
+	heard, recents := map[entry.Account]entry.Total{}, 0
+	for range 100 {
+		now += 10 * second
+		pay(1 + rng.Uint32N(accounts))
+		err := a.Schedule(&Outlook{
+			Behind: 1 << behind, Usable: []entry.Stamp{now, now, 0}, Limit: func() (entry.Stamp, error) { return now, nil }, Based: true, Large: accounts,
+			Now: entry.Time(now), StepEntries: 1000, Streams: w, Final: w.point(), Accounts: w,
+		})
+		result, workErr := a.Begin(w, 0, 1000)()
+		if a.Install(&result); err != nil || workErr != nil {
+			t.Fatal(err, workErr)
+		}
+		all := a.Advices()
+		if newest := all[len(all)-1]; coverage == nil || newest[0].Recent {
+			for _, chunk := range newest {
+				c, credits, err := advice.Read(chunk.Encoded, outposts)
+				if err != nil || c.Recent != chunk.Recent || c.Recent && len(credits) > 14 {
+					t.Fatalf("a chunk %+v lists %d accounts: %v", c, len(credits), err)
+				}
+				for _, credit := range credits {
+					heard[credit.Account] = credit.Total
+				}
+				if coverage = coverage.With(c, 1); c.Recent {
+					recents++
+				}
+			}
+		}
+	}
+	if recents < 80 || coverage.Through() != now || !maps.Equal(heard, w.credits(now)) {
+		t.Errorf("after %d recent advices all has cleared through %d, want %d, or the totals are wrong", recents, coverage.Through(), now)
+	}
+}

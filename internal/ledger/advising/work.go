@@ -21,7 +21,7 @@ type Result struct {
 	// Listed is how many accounts it wrote in advices that have a base.
 	Listed  int
 	drafts  []Draft
-	advices map[entry.Outpost][]advice.Chunk
+	advices map[entry.Outpost]written
 }
 
 // Begin gives the work of the rounds that are under way, up to limit entries.
@@ -31,7 +31,7 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 		if !slices.ContainsFunc(drafts, func(d Draft) bool { return d.Goal != nil || d.SkipsToFinal || d.ListsAll }) {
 			return r, nil
 		}
-		r.drafts, r.advices = slices.Clone(drafts), map[entry.Outpost][]advice.Chunk{}
+		r.drafts, r.advices = slices.Clone(drafts), map[entry.Outpost]written{}
 		for i := range r.drafts {
 			d := &r.drafts[i]
 			if a.readFinal(d); d.Goal == nil {
@@ -47,7 +47,9 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 				if r.advices[d.Receiver], err = a.write(d, streams, lastClosing); err != nil {
 					return r, err
 				}
-				r.Listed += d.Listed
+				if r.Listed += d.ListedRecent; !d.OnlyRecent {
+					r.Listed += d.Listed
+				}
 			}
 		}
 		return r, nil
@@ -85,23 +87,33 @@ func (a *Author) sum(d *Draft, streams Streams, limit int) (read int, err error)
 }
 
 // write ends a round.
-func (a *Author) write(d *Draft, streams Streams, lastClosing uint64) ([]advice.Chunk, error) {
+func (a *Author) write(d *Draft, streams Streams, lastClosing uint64) (w written, _ error) {
 	h := &advice.Header{Author: a.Home, Receiver: d.Receiver, LastClosing: lastClosing, Through: d.Through, Counts: d.Goal, Grown: a.Grown}
 	for s := 0; d.Base != 0 && s < len(h.Counts); s++ {
 		chain, err := chainAt(streams, entry.Outpost(s), h.Counts[s])
 		if h.Chains = append(h.Chains, chain); err != nil {
-			return nil, err
+			return w, err
 		}
 	}
-	var count int
-	chunks := advice.CutSince(h, d.Base, a.totals[d.Receiver].paidAfter(d.Base, &count))
-	if d.Goal, d.Hash = nil, 0; d.Base != 0 {
-		d.Listed = count
+	t := a.totals[d.Receiver]
+	if d.Goal, d.Hash, d.ListedRecent = nil, 0, 0; !d.OnlyRecent {
+		var count int
+		if w.whole = advice.CutSince(h, d.Base, t.paidAfter(d.Base, &count)); d.Base != 0 {
+			d.Listed = count
+		}
 	}
-	for _, c := range chunks {
+	if base := entry.Stamp(entry.Time(d.Through).Add(-d.Window)); d.Window != 0 && base > d.Base {
+		if w.recent = advice.CutRecent(h, base, t.paidAfter(base, &d.ListedRecent)); d.ListedRecent > d.Listed/4 { // it would only slow the whole one
+			w.recent = nil
+		}
+	}
+	for _, c := range slices.Concat(w.whole, w.recent) {
 		d.Hash = xxh3.HashSeed(c.Encoded, d.Hash)
 	}
-	return chunks, nil
+	if d.OnlyRecent {
+		w.whole = a.advices[d.Receiver].whole
+	}
+	return w, nil
 }
 
 func chainAt(streams Streams, s entry.Outpost, count entry.Number) (advice.Chain, error) {
@@ -131,8 +143,8 @@ func (a *Author) Install(r *Result) {
 	if r.drafts != nil {
 		a.Drafts = r.drafts
 	}
-	for to, chunks := range r.advices {
-		a.advices[to] = chunks
+	for to, w := range r.advices {
+		a.advices[to] = w
 	}
 }
 
