@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,15 +22,19 @@ import (
 type verifyCommand struct {
 	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Their accounts, amounts, times and memos are compared too."`
 	Checkpoint *string `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
+	Resume     *string `placeholder:"FILE" help:"Go on from where the last verify with this file ended, and save how far this one gets. The first makes the file."`
 	timeoutFlag
 }
 
 func (*verifyCommand) Help() string {
 	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. The names, daily limits and members that each outpost shows must follow from its history. An outpost for which it has no token is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if it could not finish: an outpost did not answer, or a receipt or the checkpoint is ahead of all that did.
 
+With --resume it replays only the new entries. Each history must come to its own final hash from the one that was saved, so a history that has been rewritten fails. Old entries are read again only where a receipt, a refund or the checkpoint needs them, and must then be the same. Keep the file where the outposts' operators can't change it.
+
 Examples:
 
 	meridian verify
+	meridian verify --resume audit.progress
 	meridian pay earth-1:1 mars:42 12.50 --json >> receipts.jsonl
 	meridian verify --receipts receipts.jsonl --checkpoint "$(cat last-checkpoint)"`
 }
@@ -53,6 +58,15 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 			return err
 		}
 	}
+	if c.Resume != nil {
+		if *c.Resume == "" {
+			return usagef("--resume needs the name of a file")
+		} else if a.Saved, err = audit.ReadSaved(*c.Resume, a.Network); err != nil {
+			return err
+		} else if _, err := os.Stat(filepath.Dir(*c.Resume)); err != nil {
+			return fmt.Errorf("--resume could not save its file: %w", err)
+		}
+	}
 	reachable, err := env.usable(ctx)
 	if err != nil {
 		return err
@@ -69,7 +83,13 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	if err != nil {
 		return err
 	}
-	switch err := env.Print(result, func(w io.Writer) { c.write(w, result) }); {
+	err = env.Print(result, func(w io.Writer) { c.write(w, result) })
+	if result.Saved != nil {
+		if unsaved := result.Saved.Write(*c.Resume); unsaved != nil {
+			err = errors.Join(err, fmt.Errorf("the next verify can't go on from here: %w", unsaved))
+		}
+	}
+	switch {
 	case err != nil || result.Verified:
 		return err
 	case len(result.Findings) > 0:
@@ -129,6 +149,9 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 		}
 	}
 	rows.Flush()
+	if i := slices.IndexFunc(result.Outposts, func(o audit.Outpost) bool { return o.ResumedAt > 0 }); i >= 0 {
+		fmt.Fprintf(w, "\nIt went on from position %d. The entries up to there were checked earlier, and only their hash was compared now. Without --resume they are read again.\n", result.Outposts[i].ResumedAt)
+	}
 	if c.Receipts != nil {
 		fmt.Fprintf(w, "\nReceipts: %d are final, and %d are not final yet.\n", result.ReceiptsFinal, result.ReceiptsPending)
 		if result.ReceiptsLeftOut > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +30,8 @@ type Audit struct {
 	Clients    []*client.Client // by outpost; nil where there is no way to call it
 	Receipts   Receipts
 	Checkpoint *Checkpoint
+	// Saved, if set, is where the audit goes on from.
+	Saved *Saved
 }
 
 // Result is the verdict of an audit.
@@ -56,6 +59,8 @@ type Result struct {
 	Restores []Restore `json:"restores"`
 	// Covers are those of the longest history.
 	Covers []check.Cover `json:"covers,omitempty"`
+	// Saved is where the next audit may go on from. It is nil if this one was given none, found a breach or got no further.
+	Saved *Saved `json:"-"`
 }
 
 // Outpost is what one history adds up to, or why it was not checked.
@@ -66,16 +71,26 @@ type Outpost struct {
 	Err           error          `json:"-"` // behind Why, if the outpost was asked
 	FinalPosition entry.Position `json:"final_position"`
 	FinalHash     string         `json:"final_hash,omitempty"`
-	Payments      uint64         `json:"payments"`
-	Accounts      uint64         `json:"accounts"`
-	Money         entry.Amount   `json:"money_minor,string"`
+	// ResumedAt is the position up to which the history was not replayed again, if an earlier audit was resumed.
+	ResumedAt entry.Position `json:"resumed_at,omitempty"`
+	Payments  uint64         `json:"payments"`
+	Accounts  uint64         `json:"accounts"`
+	Money     entry.Amount   `json:"money_minor,string"`
 }
 
-// Run replays each history that can be reached, from its start.
+// Run replays each history that can be reached, from its start or from where the saved audit ended.
 func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	checker := check.New(a.Network)
 	if a.Checkpoint != nil {
 		checker.SawHash("the checkpoint", a.Checkpoint.Position, a.Checkpoint.Hash)
+	}
+	resumed, err := a.Saved.resume(checker)
+	if err != nil {
+		return nil, err
+	}
+	repeats := map[string]savedRepeats{}
+	if a.Saved != nil {
+		maps.Copy(repeats, a.Saved.Repeats)
 	}
 	result := &Result{Outposts: make([]Outpost, len(a.Clients)), Restores: []Restore{}, Unfinished: []string{}, ReceiptsLeftOut: a.Receipts.LeftOut}
 	histories := a.reach(ctx, checker, result)
@@ -94,7 +109,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		o := &result.Outposts[histories[i].Outpost]
 		var restores []Restore
 		if s.Err == nil {
-			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Closings, histories[i].Open)
+			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Closings, &s, repeats)
 		}
 		if s.Err == nil {
 			s.Err = a.compareSettings(ctx, checker, a.Clients[histories[i].Outpost], &s)
@@ -105,7 +120,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		}
 		result.Restores = append(result.Restores, restores...)
 		checked++
-		*o = Outpost{Name: o.Name, Checked: true, FinalPosition: s.Length, FinalHash: s.Hash.String(), Payments: s.Payments, Accounts: s.Accounts, Money: s.Money}
+		*o = Outpost{Name: o.Name, Checked: true, FinalPosition: s.Length, FinalHash: s.Hash.String(), ResumedAt: s.ResumedAt, Payments: s.Payments, Accounts: s.Accounts, Money: s.Money}
 		if longest == nil || s.Length > longest.Length {
 			longest = &s
 		}
@@ -118,7 +133,10 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	}
 	if longest != nil {
 		result.Checkpoint = Checkpoint{longest.Length, longest.Hash}.String()
-		a.reachCheckpoint(checker, longest.Length, result)
+		if reachCheckpoint(checker, a.Checkpoint, "the checkpoint", longest.Length, result) {
+			result.CheckpointCompared = a.Checkpoint.String()
+		}
+		reachCheckpoint(checker, resumed, "the last audit's checkpoint", longest.Length, result)
 		result.ReceiptsFinal, result.Covers = longest.Receipts, longest.Covers
 		a.lookUpPending(ctx, checker, receipts, longest, result)
 	}
@@ -126,21 +144,27 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		return nil, ctx.Err()
 	}
 	result.Findings = checker.Findings()
+	if a.Saved != nil && len(result.Findings) == 0 {
+		if s := a.furthest(histories, summaries, result); s != nil {
+			result.Saved = &Saved{a.Network.ID, a.Network.Genesis.UnixNano(), repeats, s.Progress().Bytes()}
+		}
+	}
 	result.Verified = checked > 0 && len(result.Findings) == 0 && len(result.Unfinished) == 0
 	return result, nil
 }
 
 // reachCheckpoint judges a checkpoint by the length of the longest history. It may come from an outpost that is further on.
-func (a *Audit) reachCheckpoint(checker *check.Checker, longest entry.Position, result *Result) {
-	switch c := a.Checkpoint; {
+func reachCheckpoint(checker *check.Checker, c *Checkpoint, name string, longest entry.Position, result *Result) (reached bool) {
+	switch {
 	case c == nil:
 	case c.Position <= longest:
-		result.CheckpointCompared = c.String()
+		return true
 	case result.Complete:
-		checker.Fail(check.RuleGrowth, "the checkpoint is at position %d, and the longest history ends at %d", c.Position, longest)
+		checker.Fail(check.RuleGrowth, "%s is at position %d, and the longest history ends at %d", name, c.Position, longest)
 	default:
-		result.Unfinished = append(result.Unfinished, fmt.Sprintf("no history that was checked has reached the checkpoint's position %d; try later, or at the outpost that it came from", c.Position))
+		result.Unfinished = append(result.Unfinished, fmt.Sprintf("no history that was checked has reached %s's position %d; try later, or at the outpost that it came from", name, c.Position))
 	}
+	return false
 }
 
 func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Result) (histories []check.History) {

@@ -92,7 +92,7 @@ func TestAudit(t *testing.T) {
 		t.Errorf("a checkpoint beyond every history gave %+v, %v", result, err)
 	}
 
-	compressed := export(t.Context(), c, uint64(first.FinalPosition), true)
+	compressed := export(t.Context(), c, 0, uint64(first.FinalPosition), true)
 	defer compressed.Close()
 	if packed, err := io.ReadAll(compressed); err != nil || sha256.Sum256(packed) != hash {
 		t.Errorf("the compressed export differs: %v", err)

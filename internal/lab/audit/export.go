@@ -27,13 +27,13 @@ type exporter struct {
 	unread []byte
 }
 
-// export streams the packed history up to a position, until the reader is closed.
-func export(ctx context.Context, c *client.Client, length uint64, compressed bool) io.ReadCloser {
+// export streams the packed history after one position and up to another, until the reader is closed.
+func export(ctx context.Context, c *client.Client, after, length uint64, compressed bool) io.ReadCloser {
 	e := &exporter{spans: make(chan *span, pagesAhead)}
 	e.ctx, e.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(e.spans)
-		for first := uint64(1); first <= length; first += api.MaxPackedPage {
+		for first := after + 1; first <= length; first += api.MaxPackedPage {
 			s := &span{done: make(chan struct{})}
 			select {
 			case e.spans <- s:

@@ -31,7 +31,10 @@ func History(ctx context.Context, checker *check.Checker, n *network.Network, at
 		Outpost: at,
 		Length:  entry.Position(end.Position),
 		Open: func(ctx context.Context) (io.ReadCloser, error) {
-			return export(ctx, c, end.Position, n.Outposts[at].Remote()), nil
+			return export(ctx, c, 0, end.Position, n.Outposts[at].Remote()), nil
+		},
+		Part: func(ctx context.Context, after, until entry.Position) (io.ReadCloser, error) {
+			return export(ctx, c, uint64(after), uint64(until), n.Outposts[at].Remote()), nil
 		},
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/ledger/closing"
 )
 
@@ -48,8 +50,8 @@ type Repeat struct {
 	DuplicateOf string `json:"duplicate_of"`
 }
 
-// restores reports on the restores of one outpost, from the history that open gives.
-func (a *Audit) restores(ctx context.Context, home entry.Outpost, closings closing.Closings, open func(context.Context) (io.ReadCloser, error)) (all []Restore, _ error) {
+// restores reports on the restores of one outpost, from its history. It goes on from the repeats that are known, and adds to them.
+func (a *Audit) restores(ctx context.Context, home entry.Outpost, closings closing.Closings, history *check.Summary, known map[string]savedRepeats) (all []Restore, _ error) {
 	status, err := a.Clients[home].GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil || int(home) >= len(status.Outposts) {
 		return nil, cmp.Or(err, errors.New("its status is of another network"))
@@ -58,7 +60,16 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, closings closi
 		keyless := entry.Range{First: entry.Number(r.Backup + 1), Last: entry.Number(r.Recovered)}
 		report := newRestore(a.Network.Name(home), r)
 		passes := (report.Keyless + keylessPerPass - 1) / keylessPerPass
-		err := findRepeats(ctx, open, home, keyless, passes, func(repeat, original entry.Number) {
+		name := fmt.Sprint(report.Outpost, " ", r.Backup, " ", r.Recovered)
+		before := known[name]
+		if before.Through > history.Counts[home] {
+			before = savedRepeats{}
+		}
+		report.PossibleDuplicates, report.Listed = before.Count, append(report.Listed, before.Listed...)
+		each := func(visit func(entry.Number, []byte)) error {
+			return eachNewOrKeyless(ctx, history, home, keyless, before.Through, visit)
+		}
+		err := findRepeats(each, keyless, passes, func(repeat, original entry.Number) {
 			if report.PossibleDuplicates++; len(report.Listed) < maxListed {
 				report.Listed = append(report.Listed, Repeat{a.Network.FormatID(closings.Name(home, repeat)), a.Network.FormatID(closings.Name(home, original))})
 			}
@@ -66,9 +77,35 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, closings closi
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, report)
+		all, known[name] = append(all, report), savedRepeats{history.Counts[home], report.PossibleDuplicates, report.Listed}
 	}
 	return all, nil
+}
+
+// eachNewOrKeyless visits a stream's keyless requests, and those after a number. It reads no other stretch of the history.
+func eachNewOrKeyless(ctx context.Context, history *check.Summary, home entry.Outpost, keyless entry.Range, after entry.Number, visit func(entry.Number, []byte)) error {
+	if history.Counts[home] <= max(after, keyless.Last) {
+		return nil
+	}
+	for _, s := range history.Stretches {
+		has := s.Numbers(home)
+		if has.Last < max(has.First, keyless.First) || has.First > keyless.Last && has.Last <= after {
+			continue
+		}
+		packed, err := s.Open(ctx)
+		if err != nil {
+			return err
+		}
+		err = eachRequest(packed, home, has.First, func(n entry.Number, fields []byte) {
+			if n <= keyless.Last || n > after {
+				visit(n, fields)
+			}
+		})
+		if err = errors.Join(err, packed.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newRestore(outpost string, r *api.Restoration) Restore {
@@ -80,7 +117,7 @@ func newRestore(outpost string, r *api.Restoration) Restore {
 
 // findRepeats reports the entries of a stream that follow the keyless ones and have the
 // fields of one. Each pass over the history takes its share of the fields' hashes.
-func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser, error), home entry.Outpost, keyless entry.Range, passes uint64, found func(repeat, original entry.Number)) error {
+func findRepeats(each func(visit func(entry.Number, []byte)) error, keyless entry.Range, passes uint64, found func(repeat, original entry.Number)) error {
 	type original struct {
 		hash   uint64
 		number entry.Number
@@ -89,13 +126,9 @@ func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser,
 	byHash := func(a, b original) int { return cmp.Compare(a.hash, b.hash) }
 	seed := maphash.MakeSeed()
 	for pass := range passes {
-		history, err := open(ctx)
-		if err != nil {
-			return err
-		}
 		originals = originals[:0]
 		sorted := false
-		err = eachRequest(history, home, func(n entry.Number, fields []byte) {
+		err := each(func(n entry.Number, fields []byte) {
 			e := original{maphash.Bytes(seed, fields), n}
 			switch {
 			case n < keyless.First || e.hash%passes != pass:
@@ -111,7 +144,7 @@ func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser,
 				}
 			}
 		})
-		if err = errors.Join(err, history.Close()); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -120,10 +153,10 @@ func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser,
 
 // eachRequest visits the entries of one stream, but for freezes, with the part of their
 // packed form that the caller chose. Entry.AppendCanonical has the layout.
-func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Number, fields []byte)) error {
+func eachRequest(history io.Reader, stream entry.Outpost, first entry.Number, visit func(n entry.Number, fields []byte)) error {
 	const amountAt, toAt, outpostAt, kindAt, memoBytesAt = 16, 28, 32, 33, 34
 	source, record := bufio.NewReaderSize(history, 1<<20), make([]byte, entry.CanonicalHeader+1<<16)
-	for n := entry.Number(0); ; {
+	for n := first - 1; ; {
 		if _, err := io.ReadFull(source, record[:entry.CanonicalHeader]); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

@@ -2,8 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"context"
-	"io"
 	"maps"
 	"testing"
 
@@ -25,10 +23,12 @@ func TestFindRepeats(t *testing.T) {
 		e.Stamp, e.AcceptedAt = entry.Stamp(i), entry.Time(i)
 		packed = rent.AppendCanonical(e.AppendCanonical(packed, home), home+1)
 	}
-	open := func(context.Context) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(packed)), nil }
+	each := func(visit func(entry.Number, []byte)) error {
+		return eachRequest(bytes.NewReader(packed), home, 1, visit)
+	}
 	for _, passes := range []uint64{1, 3} {
 		got := map[entry.Number]entry.Number{}
-		err := findRepeats(t.Context(), open, home, entry.Range{First: 2, Last: 5}, passes, func(repeat, original entry.Number) { got[repeat] += original })
+		err := findRepeats(each, entry.Range{First: 2, Last: 5}, passes, func(repeat, original entry.Number) { got[repeat] += original })
 		if err != nil || !maps.Equal(got, map[entry.Number]entry.Number{7: 3, 8: 4}) {
 			t.Errorf("%d passes found %v, %v", passes, got, err)
 		}

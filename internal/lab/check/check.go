@@ -73,6 +73,10 @@ type Checker struct {
 	// AnswersTellArrivals says that every answer's Reach has its Arrived. Pending credits are then kept in memory.
 	// Otherwise an outpost that has chosen credit on arrival is allowed the credits that Held has shown it to hold.
 	AnswersTellArrivals bool
+	// StretchEntries, if set, is how many entries of a history can be read again by themselves. It is for tests.
+	StretchEntries entry.Position
+
+	resumed *Progress
 
 	network  *network.Network
 	outposts []outpost

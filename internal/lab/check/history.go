@@ -19,6 +19,8 @@ type History struct {
 	// Open streams the first Length entries in packed form. It may be called
 	// again while the first stream is open.
 	Open func(ctx context.Context) (io.ReadCloser, error)
+	// Part, if set, streams the entries after one position and up to another.
+	Part func(ctx context.Context, after, until entry.Position) (io.ReadCloser, error)
 }
 
 // Summary is what a history adds up to.
@@ -33,6 +35,11 @@ type Summary struct {
 	Covers   []Cover
 	// Settings is zero if the history has changed no name, limit or roster.
 	Settings Settings
+	// ResumedAt is the position from which the replay went on, or 0. Stretches covers the whole history.
+	ResumedAt entry.Position
+	Stretches []Stretch
+	// Progress saves the replay, to be resumed. Both are set only if the history has a Part.
+	Progress func() *Progress
 	// Err says why the history could not be read. Nothing else is then set.
 	Err error
 }
@@ -77,6 +84,7 @@ type replay struct {
 	settings  Settings
 	unreached []sighting
 	summary   Summary
+	marks     []mark
 
 	lastStamp  entry.Stamp
 	lastStream entry.Outpost
@@ -113,16 +121,35 @@ func (c *Checker) newReplay(h History) *replay {
 	return r
 }
 
+// open makes r.reader, at the start or where earlier progress ends.
+func (r *replay) open(ctx context.Context) (source io.ReadCloser, err error) {
+	if h := r.history; r.resumed == nil || h.Part == nil || h.Length < r.resumed.Position {
+		source, err = h.Open(ctx)
+		r.reader = newPackedReader(source)
+		return source, err
+	}
+	if err := r.resume(ctx); err != nil {
+		return nil, err
+	}
+	source, err = r.history.Part(ctx, r.resumed.Position, r.history.Length)
+	r.reader = newPackedReader(source).from(&r.marks[len(r.marks)-1])
+	return source, err
+}
+
 func (r *replay) run(ctx context.Context) error {
-	source, err := r.history.Open(ctx)
+	source, err := r.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	defer r.spending.close()
-	r.reader = newPackedReader(source)
 	var e record
-	for {
+	for nextMark := r.reader.position; ; {
+		if r.reader.position == nextMark {
+			if r.mark(); r.history.Part != nil {
+				nextMark += r.stretch() - nextMark%r.stretch()
+			}
+		}
 		for len(r.unreached) > 0 && r.unreached[0].position <= r.reader.position {
 			r.compareSighting(&r.unreached[0])
 			r.unreached = r.unreached[1:]
@@ -133,6 +160,9 @@ func (r *replay) run(ctx context.Context) error {
 		if err := r.reader.next(&e); err != nil {
 			if err := r.finish(err); err != nil {
 				return err
+			}
+			if r.mark(); r.history.Part != nil {
+				r.summary.Stretches, r.summary.Progress = r.stretches(), r.progress
 			}
 			return r.checkRefunds(ctx)
 		}
@@ -182,13 +212,20 @@ func (r *replay) matchAnswers(e *record) {
 			r.closeBucket(e.stream, bucketOf(s.count))
 		}
 	}
-	for len(s.unreached) > 0 && s.unreached[0].number == s.count {
-		if how := s.unreached[0].differs(e.entry()); how != "" {
-			r.fail(RuleExactlyOnce, "%s is unlike its receipt: %s", r.id(e), how)
+	if len(s.unreached) > 0 {
+		s.unreached = r.compareReceipts(s.unreached, e, s.count)
+	}
+}
+
+// compareReceipts takes those from the start of a list that are for a stream's entry n.
+func (r *replay) compareReceipts(receipts []held, e *record, n entry.Number) []held {
+	for ; len(receipts) > 0 && receipts[0].number == n; receipts = receipts[1:] {
+		if how := receipts[0].differs(e.entry()); how != "" {
+			r.fail(RuleExactlyOnce, "%s is unlike its receipt: %s", r.Checker.id(e.stream, n), how)
 		}
-		s.unreached = s.unreached[1:]
 		r.summary.Receipts++
 	}
+	return receipts
 }
 
 // admits reports whether got agrees with those of f's fields that are known.
@@ -233,7 +270,7 @@ func (r *replay) finish(end error) error {
 		r.fail(RuleGrowth, "the history ends, but its outpost had shown final position %d", floor)
 	}
 	r.settings.Roster = Roster{r.roster.joined &^ entry.FirstOutposts(r.network.Founders()), r.roster.leaving, r.roster.left}
-	if len(r.settings.accounts) > 0 || r.settings.Roster != (Roster{}) {
+	if len(r.settings.Accounts()) > 0 || r.settings.Roster != (Roster{}) {
 		r.summary.Settings = r.settings
 	}
 	r.compareAhead()

@@ -2,9 +2,7 @@ package check
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -13,8 +11,8 @@ import (
 type refunded struct {
 	payer, payee entry.Account
 	amount       entry.Amount
-	// first is the position of the first refund.
-	first entry.Position
+	// first and last are the positions of the first refund and the last.
+	first, last entry.Position
 }
 
 func (r *replay) noteRefund(e *record, of entry.ID) {
@@ -25,7 +23,7 @@ func (r *replay) noteRefund(e *record, of entry.ID) {
 	if sum.payer != e.to || sum.payee != e.from {
 		r.fail(RuleRefund, "%s refunds %s between other accounts than an earlier refund did", r.id(e), r.network.FormatID(of))
 	}
-	sum.amount += e.amount
+	sum.amount, sum.last = sum.amount+e.amount, r.reader.position
 	r.terms.refunds[of] = sum
 }
 
@@ -48,40 +46,31 @@ func (r *replay) refundedBeforeRemade(payment *record, life entry.Incarnation, n
 	return 0
 }
 
-// checkRefunds reads the history again if it had refunds, since memory has no room for every payment that might get one.
+// checkRefunds reads the stretches again whose payments have had new refunds, since memory has no room for every payment that might get one.
 func (r *replay) checkRefunds(ctx context.Context) error {
-	left := r.terms.refunds
-	if len(left) == 0 {
-		return nil
+	left, w := map[entry.ID]refunded{}, r.wanted()
+	for id, sum := range r.terms.refunds {
+		if sum.last > r.summary.ResumedAt {
+			left[id] = sum
+			w.number(id.Stream, id.Number)
+		}
 	}
-	source, err := r.history.Open(ctx)
+	err := w.read(ctx, func(at *packedReader, e *record, n entry.Number) {
+		id := r.Closings.Name(e.stream, n)
+		sum, found := left[id]
+		if !found {
+			return
+		}
+		covers, _ := slices.BinarySearch(r.terms.covers[entry.ID{Stream: id.Stream, Incarnation: id.Incarnation}], n+1)
+		sum.amount += r.refundedBeforeRemade(e, id.Incarnation, n-entry.Number(covers))
+		if e.kind != entry.Payment || e.from != sum.payer || e.to != sum.payee || e.amount < sum.amount || sum.first <= at.position {
+			r.fail(RuleRefund, "%s is a %s, and %s refunds %d of it to %s, from position %d on", r.network.FormatID(id), r.describe(e.fields()),
+				r.network.FormatAccount(sum.payee), sum.amount, r.network.FormatAccount(sum.payer), sum.first)
+		}
+		delete(left, id)
+	})
 	if err != nil {
 		return err
-	}
-	defer source.Close()
-	var counts [256]entry.Number
-	covers := map[entry.ID]entry.Number{} // by incarnation, with no number
-	var e record
-	for reader := newPackedReader(source); len(left) > 0; {
-		if err := reader.next(&e); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return fmt.Errorf("second pass: %w", err)
-		}
-		counts[e.stream]++
-		id := r.Closings.Name(e.stream, counts[e.stream])
-		life := entry.ID{Stream: id.Stream, Incarnation: id.Incarnation}
-		if e.kind == entry.Cover {
-			covers[life]++
-		}
-		if sum, found := left[id]; found {
-			sum.amount += r.refundedBeforeRemade(&e, id.Incarnation, id.Number-covers[life])
-			if e.kind != entry.Payment || e.from != sum.payer || e.to != sum.payee || e.amount < sum.amount || sum.first <= reader.position {
-				r.fail(RuleRefund, "%s is a %s, and %s refunds %d of it to %s, from position %d on", r.network.FormatID(id), r.describe(e.fields()),
-					r.network.FormatAccount(sum.payee), sum.amount, r.network.FormatAccount(sum.payer), sum.first)
-			}
-			delete(left, id)
-		}
 	}
 	for id, sum := range left {
 		// A restore may have lost the payment, but not one from earlier in the refund's own stream.

@@ -12,7 +12,7 @@ import (
 // Settings is what an outpost must show, since its own final history says so, unless a later entry has changed it.
 type Settings struct {
 	at entry.Outpost
-	// accounts has those that were renamed, and the outpost's own that were ever limited.
+	// accounts has those that were renamed or limited. Only an account's home shows its limit.
 	accounts map[entry.Account]accountSettings
 	Roster   Roster
 }
@@ -37,7 +37,9 @@ type ShownAccount struct {
 }
 
 // Accounts lists those whose settings can be compared.
-func (s *Settings) Accounts() []entry.Account { return slices.Sorted(maps.Keys(s.accounts)) }
+func (s *Settings) Accounts() []entry.Account {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.accounts)), func(id entry.Account) bool { return s.accounts[id].renamed == 0 && id.Home() != s.at })
+}
 
 // note follows entry n of a stream.
 func (s *Settings) note(e *record, n entry.Number) {
@@ -45,7 +47,7 @@ func (s *Settings) note(e *record, n entry.Number) {
 	switch {
 	case e.kind == entry.Rename:
 		a.renamed, a.nameHash = n, xxh3.Hash(e.memo)
-	case e.kind != entry.Limit || e.stream != s.at:
+	case e.kind != entry.Limit:
 		return
 	case string(e.memo) == entry.NoLimit:
 		a.limited, a.perDay = n, NoLimit
@@ -61,7 +63,7 @@ func (s *Settings) Contradicted(id entry.Account, shown ShownAccount) (kinds []e
 	if a.renamed != 0 && xxh3.HashString(shown.Name) != a.nameHash {
 		kinds = append(kinds, entry.Rename)
 	}
-	if a.limited != 0 && shown.PerDay != a.perDay {
+	if a.limited != 0 && id.Home() == s.at && shown.PerDay != a.perDay {
 		kinds = append(kinds, entry.Limit)
 	}
 	return kinds

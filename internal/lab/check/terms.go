@@ -13,8 +13,8 @@ type terms struct {
 	held    map[entry.Account]entry.Amount
 	refunds map[entry.ID]refunded
 	managed map[entry.Account]*managedAccount
-	// covers counts those of each incarnation so far.
-	covers map[entry.ID]entry.Number
+	// covers has the numbers of each incarnation's so far.
+	covers map[entry.ID][]entry.Number
 	// reopened is the date of each incarnation's first entry that ends a hold, or that a limit applies to.
 	reopened map[entry.ID]entry.Time
 }
@@ -22,7 +22,7 @@ type terms struct {
 func newTerms() terms {
 	return terms{
 		holds: map[entry.ID]openHold{}, held: map[entry.Account]entry.Amount{}, refunds: map[entry.ID]refunded{},
-		managed: map[entry.Account]*managedAccount{}, covers: map[entry.ID]entry.Number{}, reopened: map[entry.ID]entry.Time{},
+		managed: map[entry.Account]*managedAccount{}, covers: map[entry.ID][]entry.Number{}, reopened: map[entry.ID]entry.Time{},
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *replay) redated(e *record) bool {
 		switch cut, found := r.Closings[i].Cut(e.stream); {
 		case !found || cut.Opens != life.Incarnation:
 		case r.Closings[i].ID != 0:
-			return r.streams[e.stream].count <= cut.Count+cut.Remade+r.terms.covers[life]
+			return r.streams[e.stream].count <= cut.Count+cut.Remade+entry.Number(len(r.terms.covers[life]))
 		default: // a client knows only where an incarnation begins
 			r.terms.reopened[life] = cmp.Or(r.terms.reopened[life], e.accepted)
 			return e.accepted <= r.terms.reopened[life]+day
@@ -93,7 +93,7 @@ func (r *replay) redated(e *record) bool {
 // followTerms comes before an entry moves any money.
 func (r *replay) followTerms(e *record) {
 	if e.kind == entry.Cover {
-		r.terms.covers[r.life(e)]++
+		r.terms.covers[r.life(e)] = append(r.terms.covers[r.life(e)], r.streams[e.stream].count)
 	}
 	if e.kind == entry.Roster || e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
 		return

@@ -140,6 +140,7 @@ func (w *World) Finish() entry.Hash {
 	}
 	w.requireAlike()
 	w.settleDetails()
+	w.requireResumable(first)
 	w.settleBanks(first)
 	var histories []check.History
 	for home := range w.Outposts {
