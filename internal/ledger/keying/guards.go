@@ -29,73 +29,87 @@ func (ix *Index) Unguarded() (count entry.Number) {
 // BuildGuards guards the next entries, if any are due. It needs the lock.
 func (ix *Index) BuildGuards() error {
 	k := &ix.Keyless
-	for done := 0; done < guardsPerCommand && ix.GuardsDue(); {
-		ranges := rangesUpTo(k.Ranges, k.Next)
-		if len(ranges) == 0 {
-			k.Next = 0
-			break
+	if !ix.GuardsDue() {
+		ix.ranker = nil
+		return nil
+	}
+	parts := k.nextParts()
+	errs := make([]error, len(parts))
+	ix.Parallel(len(parts), func(i int) { errs[i] = parts[i].read(ix) })
+	if len(parts) == 0 {
+		k.Next = 0
+	}
+	var guards []guard
+	for i := 0; i < len(parts) && k.Next != 0; i++ {
+		p := &parts[i]
+		if errs[i] != nil {
+			return errs[i]
 		}
-		r := ranges[len(ranges)-1]
-		first := max(r.First, r.Last-(r.Last-1)%block.Size)
-		entries, err := ix.Streams.View.Read(ix.Home, first)
-		if err != nil {
-			return err
-		}
-		entries = entries[:r.Last-first+1]
-		if err := ix.guard(first, entries); err != nil {
-			return err
-		}
+		guards, k.Newest = append(guards, p.guards...), max(k.Newest, p.newest)
 		ix.Stamps.Observe(k.Newest) // the restored clock may be behind, and times of acceptance must never fall
-		done += len(entries)
-		*ix.Work += request.Work * len(entries)
+		*ix.Work += request.Work * int(p.Last-p.First+1)
 		// No entry was accepted after its stamp, and earlier entries have lower stamps.
-		if k.Next = first - 1; k.Next < k.Ranges[0].First || !ix.guards(entry.Time(entries[0].Stamp), ix.Stamps.Reading) {
+		if k.Next = p.First - 1; k.Next < k.Ranges[0].First || !ix.guards(entry.Time(p.oldest), ix.Stamps.Reading) {
 			k.Next = 0
+		}
+	}
+	if ix.ranker == nil {
+		ix.ranker = new(ranker)
+	}
+	if err := ix.ranker.rank(ix, guards); err != nil {
+		return err
+	}
+	for i := range guards {
+		if g := &guards[i]; !g.exists {
+			ix.Put(new(g.series.key(g.rank)), g.record)
 		}
 	}
 	if k.Next == 0 {
-		ix.nextRanks = nil
+		ix.ranker = nil
 	}
 	return nil
 }
 
-// guard records the guards of consecutive entries, newest first, but for those that exist.
-func (ix *Index) guard(first entry.Number, entries []entry.Entry) error {
-	if ix.nextRanks == nil || len(ix.nextRanks) > maxNextRanks {
-		ix.nextRanks = map[guardSeries]int{}
+// keylessPart is the keyless entries of one block.
+type keylessPart struct {
+	entry.Range
+	// guards are newest first, and have no ranks yet.
+	guards []guard
+	oldest entry.Stamp
+	newest entry.Time
+}
+
+// nextParts gives those that one command guards, newest first.
+func (k *keyless) nextParts() (parts []keylessPart) {
+	for next, done := k.Next, 0; done < guardsPerCommand; {
+		ranges := rangesUpTo(k.Ranges, next)
+		if len(ranges) == 0 {
+			break
+		}
+		r := ranges[len(ranges)-1]
+		r.First = max(r.First, r.Last-(r.Last-1)%block.Size)
+		parts, next, done = append(parts, keylessPart{Range: r}), r.First-1, done+int(r.Last-r.First+1)
 	}
-	k, format := &ix.Keyless, ix.Format.Get()
+	return parts
+}
+
+func (p *keylessPart) read(ix *Index) error {
+	entries, err := ix.Streams.View.Read(ix.Home, p.First)
+	if err != nil {
+		return err
+	}
+	entries, format := entries[:p.Last-p.First+1], ix.Format.Get()
+	p.oldest, p.guards = entries[0].Stamp, make([]guard, 0, len(entries))
 	var series []guardSeries
-	var records []keys.Record
-	ix.scratch = ix.scratch[:0]
 	for i := len(entries) - 1; i >= 0; i-- {
 		e := &entries[i]
-		k.Newest = max(k.Newest, e.AcceptedAt)
-		for series = k.appendSeries(series, e, format); len(records) < len(series); {
-			ix.scratch = append(ix.scratch, series[len(records)].key(0))
-			records = append(records, keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(first) + uint64(i)})
-		}
-	}
-	ix.Prefetch(ix.scratch)
-	for i, key := range ix.scratch {
-		newest, taken, err := ix.Get(&key)
-		if err == nil && taken && format >= formats.V3 && newest.Number > records[i].Number {
-			var rank int
-			rank, taken, err = series[i].search(max(ix.nextRanks[series[i]], 1), ix.Lookup, func(guard keys.Record) bool { return guard.Number > records[i].Number })
-			key, ix.nextRanks[series[i]] = series[i].key(rank), rank+1
-		}
-		if err != nil {
-			return err
-		}
-		if !taken {
-			ix.Put(&key, records[i])
+		p.newest, series = max(p.newest, e.AcceptedAt), ix.Keyless.appendSeries(series[:0], e, format)
+		for _, s := range series {
+			p.guards = append(p.guards, guard{series: s, record: keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(p.First) + uint64(i)}})
 		}
 	}
 	return nil
 }
-
-// maxNextRanks trades about 20 MB, while guards are built, against searches of the key store. See journal/lost-keys.md.
-const maxNextRanks = 400_000
 
 // guardsPerCommand is how many entries one command guards, which takes about as
 // long as a step takes to ingest its pieces. It decides answers, so it is part of the format.

@@ -31,9 +31,8 @@ type Index struct {
 	NoneBeforeFormat4 atomic.Bool
 	// scratch is space for the keys that are fetched together.
 	scratch []keys.Key
-	// nextRanks has the ranks that the build of guards has reached, from Format3 on. It only
-	// shortens searches, so it is not replicated, and may be forgotten at any time.
-	nextRanks map[guardSeries]int
+	// ranker is nil but while guards are built.
+	ranker *ranker
 }
 
 // Saved is what restores have done to the match between keys and entries, and what calls need beside their keys.

@@ -22,6 +22,6 @@ func (ix *Index) AdoptKeyless() {
 func (ix *Index) CompleteGuards(to formats.Format) {
 	if from := ix.Format.Get(); from < formats.V4 && to >= formats.V4 || (from < formats.V3 && to >= formats.V3 || from < formats.V5 && to >= formats.V5) && ix.Guarding() {
 		ix.Keyless.restart()
-		ix.nextRanks = nil
+		ix.ranker = nil
 	}
 }

@@ -111,6 +111,40 @@ func (s *Store) Unused(n int, lock sync.Locker, key func(i int) Key) []bool {
 	return unused
 }
 
+// Parallel is that of the Options, for a caller that spreads its own look-ups.
+func (s *Store) Parallel(n int, f func(i int)) {
+	if s.options.Parallel != nil {
+		s.options.Parallel(n, f)
+		return
+	}
+	for i := range n {
+		f(i)
+	}
+}
+
+// LookupAll is Lookup for many keys, and several times faster. It shows found the records that there are.
+func (s *Store) LookupAll(keys []Key, found func(i int, r Record)) error {
+	b := spareBatches.Get().(*batch)
+	defer spareBatches.Put(b)
+	b.reset(len(keys))
+	copy(b.keys, keys)
+	s.prefetchPart(b, 0, len(keys))
+	for i := range keys {
+		r, ok, err := b.records[i], b.verdicts[i] == present, error(nil)
+		if s.active.warmSlot(b.hashes[min(i+slotsAhead, len(keys)-1)]); b.verdicts[i] == absent {
+			r, ok = s.active.get(&keys[i], b.hashes[i])
+		} else if !ok {
+			r, ok, err = s.Lookup(&keys[i])
+		}
+		if err != nil {
+			return err
+		} else if ok {
+			found(i, r)
+		}
+	}
+	return nil
+}
+
 // reset makes room for n keys.
 func (b *batch) reset(n int) {
 	*b = batch{keys: resize(b.keys, n), hashes: resize(b.hashes, n), verdicts: resize(b.verdicts, n), records: resize(b.records, n)}
