@@ -27,7 +27,7 @@ type benchCommand struct {
 	Holders     holdersCommand    `cmd:"" help:"Payments and news while thousands of holders wait, and when their replica dies."`
 	Peak        peakCommand       `cmd:"" help:"A leader or its building is killed and paused in a burst, while old payments are sent again."`
 	Capacity    capacityCommand   `cmd:"" help:"As many payments as become final in a second."`
-	Age         ageCommand        `cmd:"" help:"A replica returns, mends a flipped bit and is rebuilt, as the history grows."`
+	Age         ageCommand        `cmd:"" help:"Recoveries, restarts, old reads, verify and memory, as the history grows."`
 	Conjunction catchUpCommand    `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
 	Dated       datedBenchCommand `cmd:"" help:"Ten million dated payments wait on Mars, and a million fall due together in a blackout."`
 	Replay      replayCommand     `cmd:"" help:"Run a trace of payments and faults, and check every promise."`

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -77,8 +78,10 @@ func flipVault(_ context.Context, h hit) error {
 	if dir == "" || len(shelves) == 0 {
 		return fmt.Errorf("%s has no vault in a folder with anything in it", h.Name)
 	}
-	objects, _ := filepath.Glob(filepath.Join(shelves[random.IntN(len(shelves))], "*"))
-	if len(objects) == 0 {
+	shelf := shelves[random.IntN(len(shelves))]
+	objects, _ := filepath.Glob(filepath.Join(shelf, "*"))
+	inShards, _ := filepath.Glob(filepath.Join(shelf, "*", "*"))
+	if objects = append(slices.DeleteFunc(objects, func(path string) bool { return len(filepath.Base(path)) == 2 }), inShards...); len(objects) == 0 {
 		return nil
 	}
 	f, err := os.OpenFile(objects[random.IntN(len(objects))], os.O_RDWR, 0)

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/node"
 )
 
 const (
@@ -17,19 +21,36 @@ const (
 	// ageRate gives a recovery of half a second 3,000 payments for its p99.
 	ageRate = 100
 	// restFor is how long payments are timed with nothing else going on.
-	restFor = 5 * time.Second
+	restFor = 3 * time.Second
+	// The first oldPayments are kept, to be sent again. ageDormant is the share of accounts that are only opened.
+	oldPayments = 100_000
+	ageDormant  = 0.01
 )
 
 var usualAges = []int64{25_000_000, 100_000_000}
 
-// Age loads one outpost to each of some sizes, in payments. At each it times a follower's return from an absence, a flipped bit and
-// a rebuild, while payments go on.
-func Age(ctx context.Context, o Options, sizes []int64) (*Report, error) {
+// AgeOptions are what Age takes beside the usual.
+type AgeOptions struct {
+	// Sizes are the payments that the outpost has at each measurement.
+	Sizes []int64
+	// SmallFiles reaches the counts of files of ten years with 40 million payments.
+	SmallFiles bool
+	// Vault is a folder or a bucket to use in place of a folder beside the replicas.
+	Vault string
+}
+
+// Age loads one outpost to each of some sizes. At each it times a follower's return from an absence, a restart, a flipped bit and
+// a rebuild, while payments go on. It also times old statements, old keys, verify, and a restore from the vault.
+func Age(ctx context.Context, o Options, age AgeOptions) (*Report, error) {
+	sizes := age.Sizes
 	if len(sizes) == 0 {
 		sizes = usualAges
 	}
 	if o.Rate = cmp.Or(o.Rate, ageRate); o.Network == nil {
 		o.Outposts = cmp.Or(o.Outposts, 1)
+	}
+	if o.Dormant = cmp.Or(o.Dormant, ageDormant); age.SmallFiles {
+		o.env = []string{node.SmallFiles}
 	}
 	away := cmp.Or(o.Payments, awayPayments)
 	return run(ctx, o, scenario{
@@ -43,13 +64,18 @@ func Age(ctx context.Context, o Options, sizes []int64) (*Report, error) {
 					return fmt.Errorf("%w: the sizes must rise in steps of at least the %s payments of an absence", ErrUsage, grouped(uint64(away)))
 				}
 			}
+			n.Outposts[0].Vault = cmp.Or(age.Vault, n.Outposts[0].Vault)
 			return nil
 		},
 		payments: func(*network.Network) int64 { return sizes[len(sizes)-1] },
 		drive: func(r *rig) error {
 			r.report.Figures.add("keys", r.options.Keys)
+			oldest := newPastPayments(1, r.options.Seed)
+			if err := r.startLoad(traffic{batch: capacityBatch, payments: oldPayments, remember: oldest}).wait(); err != nil {
+				return err
+			}
 			for _, size := range sizes {
-				a := &ageing{rig: r}
+				a := &ageing{rig: r, oldest: oldest}
 				if err := a.measure(size, away); err != nil {
 					return err
 				}
@@ -64,6 +90,7 @@ func Age(ctx context.Context, o Options, sizes []int64) (*Report, error) {
 type ageing struct {
 	*rig
 	victim  *watchedReplica
+	oldest  *pastPayments
 	figures Figures
 }
 
@@ -88,16 +115,34 @@ func (a *ageing) measure(size, away int64) error {
 	}
 	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
 	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
-	if err := a.recover("return", func() error { return nil }); err != nil {
-		return err
+	unharmed := func() error { return nil }
+	for _, step := range []func() error{
+		func() error { return a.recover("return", unharmed) },
+		func() error { return a.timePayments("rest", func() error { a.sleep(restFor); return nil }) },
+		func() error { return a.recover("restart", unharmed) },
+		a.noteMemory, a.timeStatements, a.timeOldKeys,
+		func() error { return a.recover("flip", func() error { return flipFirstBlock(a.victim.DataDir()) }) },
+		func() error { return a.recover("rebuild", func() error { return a.faults("wipe", a.victim.Name) }) },
+		a.timeVerify, a.timeRestore,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
-	if err := a.timePayments("rest", func() error { a.sleep(restFor); return nil }); err != nil {
-		return err
+	return nil
+}
+
+// noteMemory looks at the victim soon after its restart, when what it holds for its history is not hidden by what a load has left in its caches.
+func (a *ageing) noteMemory() error {
+	usage, _ := lab.UsageOf(a.victim.PID())
+	descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", a.victim.PID()))
+	a.figures.add("files", countFiles(a.victim.DataDir()))
+	a.figures.add("open_files", len(descriptors))
+	a.figures.add("rss_bytes", usage.RSS)
+	if head, err := os.Stat(filepath.Join(a.victim.DataDir(), "snapshot")); err == nil {
+		a.figures.add("snapshot_bytes", head.Size())
 	}
-	if err := a.recover("flip", func() error { return flipOldKeys(a.victim.DataDir()) }); err != nil {
-		return err
-	}
-	return a.recover("rebuild", func() error { return a.faults("wipe", a.victim.Name) })
+	return nil
 }
 
 // grow sends payments as fast as they are answered, and lets the replicas settle.
@@ -135,6 +180,7 @@ func (a *ageing) statusOf(p *watchedReplica) *api.ReplicaStatus {
 }
 
 // recover stops the victim and harms it. It then times it from its start until it votes and has applied all that was committed by then.
+// Payments are timed until it has its old files too.
 func (a *ageing) recover(name string, harm func() error) error {
 	a.enter(name, "timing a %s of %s", name, a.victim.Name)
 	if err := a.faults("kill", a.victim.Name); err != nil {
@@ -153,10 +199,21 @@ func (a *ageing) recover(name string, harm func() error) error {
 			return err
 		}
 		err = a.await(a.victim.Name+" to catch up", func() (bool, error) {
+			if name == "flip" {
+				if _, err := a.victim.client.GetHistory(a.ctx, &api.HistoryRequest{Limit: 1}); err != nil {
+					return false, nil //nolint:nilerr // it has yet to mend that block
+				}
+			}
 			back := a.statusOf(a.victim)
 			return back.GetRole() == "follower" && back.Applied >= leader.Commit, nil
 		})
 		a.figures.add(name+"_ms", milliseconds(time.Since(start)))
+		if name == "restart" || err != nil {
+			return err
+		}
+		if err = a.awaitHistory(a.victim); name == "rebuild" {
+			a.figures.add("rebuild_filled_ms", milliseconds(time.Since(start)))
+		}
 		fetched := int64(a.metric(a.victim.Replica, "meridian_fetched_bytes_total"))
 		if a.figures.add(name+"_fetched_bytes", fetched); err == nil && fetched == 0 {
 			a.caveat("the %s of %s needed nothing but the log", name, a.victim.Name)

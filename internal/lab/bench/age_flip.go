@@ -1,37 +1,34 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 )
 
-// flipOldKeys flips a bit at the end of a stopped replica's oldest large table of keys. A start reads that, so the
-// time to mend it is measured without the days that the scrub may take to come by.
-func flipOldKeys(dataDir string) error {
-	const large = 16 << 20
-	paths, err := filepath.Glob(filepath.Join(dataDir, "state-*", "keys", "*.keys"))
+// flipFirstBlock flips a bit in the first block of a stopped replica's history. A read of that block then finds the damage,
+// so the time to mend it is measured without the days that the scrub may take to come by.
+func flipFirstBlock(dataDir string) error {
+	const offset = 100
+	paths, err := filepath.Glob(filepath.Join(dataDir, "state-*", "streams", "stream-00-000000"))
+	if len(paths) != 1 {
+		return cmp.Or(err, fmt.Errorf("%s has %d first segments", dataDir, len(paths)))
+	}
+	f, err := os.OpenFile(paths[0], os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	var oldest string
-	var info os.FileInfo
-	for _, path := range paths {
-		if i, err := os.Stat(path); err == nil && i.Size() > large && (info == nil || i.ModTime().Before(info.ModTime())) {
-			oldest, info = path, i
-		}
-	}
-	if info == nil {
-		return fmt.Errorf("%s has no large table of keys to damage; choose larger sizes", dataDir)
-	}
-	f, err := os.OpenFile(oldest, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	var last [1]byte
-	if _, err = f.ReadAt(last[:], info.Size()-1); err == nil {
-		_, err = f.WriteAt([]byte{last[0] ^ 1}, info.Size()-1)
+	var b [1]byte
+	if _, err = f.ReadAt(b[:], offset); err == nil {
+		_, err = f.WriteAt([]byte{b[0] ^ 1}, offset)
 	}
 	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// countFiles counts the segments, tables and other files of a replica's ledger.
+func countFiles(dataDir string) int {
+	paths, _ := filepath.Glob(filepath.Join(dataDir, "state-*", "*", "*"))
+	return len(paths)
 }

@@ -68,6 +68,8 @@ type Options struct {
 	References  bool    // every payment has workload.References
 	// sizes replaces the number of accounts at some outposts.
 	sizes map[entry.Outpost]int
+	// env is added to the environment of a fresh network's processes.
+	env []string
 
 	// Timeline receives CSV rows of backlog, finality and memory.
 	Timeline io.Writer

@@ -158,7 +158,7 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 	}
 	r.say("starting %d outposts at %gx in %s", len(r.sites), r.network.Speed, dir)
 	r.lab, err = lab.Start(r.ctx, lab.Options{
-		Dir: dir, Network: r.network, BasePort: o.BasePort, Seed: o.Seed, Binary: o.Binary, Detach: o.Keep, NoVaults: noVaults,
+		Dir: dir, Network: r.network, BasePort: o.BasePort, Seed: o.Seed, Binary: o.Binary, Detach: o.Keep, NoVaults: noVaults, Env: o.env,
 		Openings: counted(openings, opened),
 	})
 	if err != nil {

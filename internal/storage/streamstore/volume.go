@@ -23,8 +23,13 @@ type volume struct {
 	table record.Span // account -> segments, or volumes of the level below
 }
 
-// fan is lower in a layout for tests.
-func (l layout) fan() uint64 { return min(max(l.segmentRuns, 2), maxFan) }
+// fan is lower in the simulator's layout, so that a short stream has several levels.
+func (l layout) fan() uint64 {
+	if l.segmentRuns == 2 {
+		return 2
+	}
+	return maxFan
+}
 
 // volumeSegments is how many segments a volume of a level covers.
 func (l layout) volumeSegments(level int) uint64 {

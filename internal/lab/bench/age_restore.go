@@ -1,0 +1,73 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"meridian.example/meridian/api"
+)
+
+// timeRestore destroys every disk. It times the restore from the vault, up to the first payment and until all replicas have the whole history.
+func (a *ageing) timeRestore() error {
+	if !a.network.Outposts[0].HasVault() {
+		return nil
+	}
+	a.enter("restore", "timing a restore from the vault")
+	if err := a.awaitVault(); err != nil {
+		return err
+	}
+	var names []string
+	for _, p := range a.replicas[0] {
+		names = append(names, p.Name)
+	}
+	if err := cmp.Or(a.faults("kill", names...), a.faults("wipe", names...)); err != nil {
+		return err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	restore := exec.CommandContext(a.ctx, cmp.Or(a.options.Binary, self), "backup", "restore", "--from-vault", "--keep-tokens", "--yes", "--dir", a.replicas[0][0].Dir)
+	if said, err := restore.CombinedOutput(); err != nil {
+		return fmt.Errorf("the restore failed: %w\n%s", err, said)
+	}
+	a.figures.add("restore_command_ms", milliseconds(time.Since(start)))
+	if err := a.faults("restart", names...); err != nil {
+		return err
+	}
+	if err := a.startLoad(traffic{batch: 1, clients: 1, payments: 1}).wait(); err != nil {
+		return err
+	}
+	a.figures.add("restore_ms", milliseconds(time.Since(start)))
+	err = a.awaitHistory(a.replicas[0]...)
+	a.figures.add("restore_filled_ms", milliseconds(time.Since(start)))
+	return err
+}
+
+// awaitVault waits until the vault has every payment.
+func (a *ageing) awaitVault() error {
+	since := time.Now()
+	return a.await("the vault to catch up", func() (bool, error) {
+		status, _ := a.clients[0].GetStatus(a.ctx, &api.GetStatusRequest{})
+		for _, o := range status.GetOutposts() {
+			return o.VaultLag != nil && o.VaultLag.AsDuration()+settleFor < time.Since(since), nil
+		}
+		return false, nil
+	})
+}
+
+// awaitHistory waits until some replicas have fetched their old files.
+func (a *ageing) awaitHistory(replicas ...*watchedReplica) error {
+	return a.await("the old files to be fetched", func() (bool, error) {
+		for _, p := range replicas {
+			if s := a.statusOf(p); s.GetRole() != "leader" && s.GetRole() != "follower" || s.GetLackingBytes() > 0 {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+}
