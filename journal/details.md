@@ -40,6 +40,7 @@ The first version coded each record on the apply loop, and coded parcels in the 
 With texts of eight words that alone allows 750,000 payments a second, before the payment's own work.
 Now the apply loop only hashes a record and queues it. Another loop codes the queue in order, and a reader that finds records waiting codes them first, so every replica still writes the same pages.
 That also removed the copies. The coder is one thread, so such texts still bound an outpost to about 750,000 a second.
+A capture that copies its hold's details is such a reader, on the apply loop. Just after a step with 1 MiB of parcels it may have 43,000 records to code, or about 16 ms by the table above. That was not timed.
 
 A lock for each queued record then showed in the profile of `bench capacity --references`. An atomic instruction waits for earlier stores, and a batch's rows are written so that those overlap.
 Queueing once for each command took the details' share of the apply loop from about 175 ns a payment to 115.
@@ -80,6 +81,7 @@ On a link the flag costs nothing in a block that lacks it, at most 8 bytes in on
 The simulator's clients give three payments in four details, and follow feeds for them, in four tests: under every fault with full disks and cold files, with restores, with joins and retirements, and with moves.
 The first 123 seeds found nothing. That might mean a blind check, so eleven rules were each taken out of the code in turn, against the ledger's own tests.
 Five went unnoticed at first. The tests now catch four of them. The fifth was noting entries that come back after a restore, which the range's reach to the last cut makes up for, except in a leaver's wait.
+The simulator was given three such faults. A feed that forgets what it owes failed 8 seeds of 8, numbers in place of serials failed 2 of 32, and a range that stops short of the last cut failed none of 8.
 
 Not built: messages between banks. A record needs no amount, so such an entry needs only a kind of its own and a place in `takesDetails`.
 

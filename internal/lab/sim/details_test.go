@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
 )
 
 // Payments of every kind have details, amid every fault, full disks, cold files and a slow coder.
@@ -69,4 +72,30 @@ func TestRandomMovesWithDetails(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	eachHundredthSeed(t, func(t *testing.T, v Variant) { moveOutposts(t, v, (*World).AddDetails) })
+}
+
+// awaitNotUpgraded sends a payment with details, which must be turned away by an outpost in that format.
+func (w *World) awaitNotUpgraded(format ledger.Format) *Call {
+	r := ledger.Request{From: w.RichAccount(Near), To: w.RichAccount(Near), Amount: 1, Key: "detailed", Details: &entry.Details{EndToEndID: "inv-1"}}
+	w.Sim.Run(3 * time.Second)
+	c := w.Submit(&ledger.Batch{Requests: []ledger.Request{r}})
+	w.Await(5*time.Second, "the payment to be turned away", func() bool { return errors.Is(c.lastErr, ledger.ErrDetailsNotUpgraded) })
+	w.Require(w.inspect(w.Leader(Near)).Format() == format, "the outpost is not in format %d", format)
+	return c
+}
+
+// Such a command would stop every replica.
+func TestNoCommandOfFormat6HoldsDetails(t *testing.T) {
+	w, m := storedByTheThirdRelease(t)
+	m.Start()
+	w.awaitNotUpgraded(ledger.Format6)
+}
+
+func TestDetailsAreTurnedAwayUntilADarkOutpostIsKnownToReadThem(t *testing.T) {
+	longtest.Slow(t)
+	w := foundedIn(t, 0)
+	w.AddDetails()
+	c := w.awaitNotUpgraded(ledger.Format7)
+	w.Finish()
+	w.Require(c.Answers[0].Outcome == ledger.Accepted, "once all were upgraded it got %v", c.Answers)
 }
