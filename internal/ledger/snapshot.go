@@ -91,12 +91,14 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.Names, Joined: l.Outposts - l.Founders, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest, Step: step.Append(nil)}
+	saved := savedState{Names: l.Names, Joined: l.Outposts - l.Founders, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest}
+	unscreened := *step // its pieces can take megabytes, so they are encoded in the background
+	unscreened.Pieces, unscreened.Watermarks, unscreened.Parcels = slices.Clone(step.Pieces), slices.Clone(step.Watermarks), slices.Clone(step.Parcels)
 	saved.Contacts, saved.Debts = l.contacts.Encoded(), l.debts.Save()
 	format, table, archive := l.format.Get(), l.tokens.Checkpoint(), l.streams.Archive
 	drafts := l.adviser.Author.Copy()
 	l.mu.Lock()
-	encodeAccounts, thawAccounts := l.freezeAccounts()
+	rows := l.accountFiles.Checkpoint()
 	streams, keys := l.streams.Store.Checkpoint(), l.keys.Checkpoint()
 	streams.Settle(l.settled(step))
 	encodeParts, thawParts := l.parts.Freeze()
@@ -114,7 +116,12 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [7][]disk.File
+		var files [8][]disk.File
+		var accounts wire.Stream
+		if accounts, files[7], err = rows.Save(); err != nil { // first, since until then each row that changes is copied
+			return err
+		}
+		saved.Step = unscreened.Append(nil)
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
 			return err
 		}
@@ -136,7 +143,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[6], err = syncDetails(); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir} {
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir, accountsDir} {
 			for _, f := range files[i] {
 				f.Name = path.Join(dir, f.Name)
 				snapshot.Files = append(snapshot.Files, f)
@@ -148,15 +155,14 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		}
 		parts, partsErr := encodeParts()
 		totals, totalsErr := wire.Measure(drafts.Write)
-		accounts, err := encodeAccounts(&snapshot)
-		if err := cmp.Or(partsErr, totalsErr, err); err != nil {
+		if err := cmp.Or(partsErr, totalsErr); err != nil {
 			return err
 		}
-		snapshot.Rest = wire.Concat(parts.WithLength(), wire.StreamOf(saved.tokens).WithLength(), totals.WithLength(), accounts).Write
+		snapshot.Rest = wire.Concat(parts.WithLength(), wire.StreamOf(saved.tokens).WithLength(), totals.WithLength(), accounts.WithLength()).Write
 		l.config.OnSnapshot(snapshot, func(err error) {
 			thawParts()
 			drafts.Close()
-			thawAccounts()
+			rows.Close()
 			if err != nil {
 				l.log.Warn("a snapshot was not saved", "index", index, "err", err)
 				l.saving.Store(false)

@@ -1,11 +1,6 @@
 package ledger
 
-import (
-	"path"
-
-	"meridian.example/meridian/internal/base/disk"
-	"meridian.example/meridian/internal/base/wire"
-)
+import "meridian.example/meridian/internal/base/wire"
 
 // The accounts end a snapshot's state. Up to format 4 they are all there. From format 5 on they are in files, and the state has their manifest.
 
@@ -13,19 +8,6 @@ import (
 // would otherwise save most rows every second. A restart in a catch-up then takes a few seconds longer.
 func (l *Ledger) finalWork(entries int) int {
 	return entries / min(1+l.accounts.Len()>>22, 4)
-}
-
-// freezeAccounts needs the lock. encode adds the accounts' files to a snapshot, gives the end of its state, and runs
-// beside later commands. thaw must follow, once the snapshot has been written or given up.
-func (l *Ledger) freezeAccounts() (encode func(*Snapshot) (wire.Stream, error), thaw func()) {
-	changed := l.accountFiles.Checkpoint()
-	return func(s *Snapshot) (wire.Stream, error) {
-		manifest, files, err := changed.Save()
-		for _, f := range files {
-			s.Files = append(s.Files, disk.File{Name: path.Join(accountsDir, f.Name), Size: f.Size})
-		}
-		return manifest.WithLength(), err
-	}, changed.Close
 }
 
 // readAccounts reads the rest of a snapshot's state. It gives the accounts' manifest, if they are in files.

@@ -55,3 +55,26 @@ func (b Bits) All(yield func(row int) bool) {
 		}
 	}
 }
+
+// Estimate is Count in a few microseconds, by a sample.
+func (b Bits) Estimate() (n int) {
+	stride := 1 + len(b)/1024
+	for i := 0; i < len(b); i += stride {
+		n += stride * bits.OnesCount64(b[i])
+	}
+	return n
+}
+
+// Stock has an empty set ready, since making one for millions of rows takes milliseconds. Its methods may run beside each other.
+type Stock struct{ ready atomic.Pointer[Bits] }
+
+// Take is NewBits.
+func (s *Stock) Take(rows int) Bits {
+	if b := s.ready.Swap(nil); b != nil && len(*b) > rows/64 {
+		return (*b)[:rows/64+1]
+	}
+	return NewBits(rows)
+}
+
+// Refill makes a set for the next Take, with room for a table of so many rows to grow.
+func (s *Stock) Refill(rows int) { s.ready.Store(new(NewBits(rows + rows/16))) }

@@ -24,6 +24,14 @@ type List[T any] struct {
 	views []*view[T]
 	// reading counts the views whose readers have not ended.
 	reading *atomic.Int32
+	spares  *spares
+}
+
+// spares spares those who change a frozen List the time of getting new memory.
+type spares struct {
+	kept Stock
+	// blocks has those of old values.
+	blocks sync.Pool
 }
 
 type chunked[T any] struct {
@@ -80,8 +88,16 @@ type view[T any] struct {
 
 	kept Bits // the values that are in old
 	// These are by span.
-	old   [][]oldValue[T]
-	locks []sync.Mutex
+	old    []*oldBlock[T]
+	locks  []sync.Mutex
+	spares *spares
+}
+
+// oldBlock is some old values of a span, and leads to the earlier ones.
+type oldBlock[T any] struct {
+	earlier *oldBlock[T]
+	len     int
+	values  [63]oldValue[T]
 }
 
 type oldValue[T any] struct {
@@ -110,7 +126,13 @@ func (v *view[T]) keep(old oldValue[T]) {
 	defer v.locks[span].Unlock()
 	if int(v.next.Load()) <= old.index {
 		v.kept.Set(old.index)
-		v.old[span] = append(v.old[span], old)
+		b := v.old[span]
+		if b == nil || b.len == len(b.values) {
+			b = v.spares.blocks.Get().(*oldBlock[T])
+			b.earlier, b.len, v.old[span] = v.old[span], 0, b
+		}
+		b.values[b.len] = old
+		b.len++
 	}
 }
 
@@ -126,12 +148,17 @@ func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 // FreezeSome is Freeze for some of the values. It keeps wanted, to which a Belated change may add.
 func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 	end := l.len
-	v := &view[T]{values: l.chunked, wanted: wanted, kept: NewBits(end), old: make([][]oldValue[T], end/spanSize+1), locks: make([]sync.Mutex, end/spanSize+1)}
+	if l.spares == nil {
+		l.spares = &spares{blocks: sync.Pool{New: func() any { return new(oldBlock[T]) }}}
+	}
+	spans := end/spanSize + 1
+	v := &view[T]{values: l.chunked, wanted: wanted, kept: l.spares.kept.Take(end), old: make([]*oldBlock[T], spans), locks: make([]sync.Mutex, spans), spares: l.spares}
 	l.views = append(slices.DeleteFunc(l.views, (*view[T]).ended), v)
 	reading := cmp.Or(l.reading, new(atomic.Int32))
 	l.reading = reading
 	reading.Add(1)
 	return func(yield func(int, *T) bool) {
+		defer v.spares.kept.Refill(end)
 		defer reading.Add(-1)
 		defer v.next.Store(math.MaxInt64)
 		span := make([]T, min(spanSize, end))
@@ -160,8 +187,13 @@ func (v *view[T]) take(lock sync.Locker, first int, span []T, some Bits) {
 			span[i] = *v.values.At(first + i)
 		}
 	}
-	for _, old := range v.old[first/spanSize] {
-		span[old.index-first] = old.value
+	for b := v.old[first/spanSize]; b != nil; {
+		for i := range b.values[:b.len] {
+			span[b.values[i].index-first] = b.values[i].value
+		}
+		done := b
+		b, done.earlier = b.earlier, nil
+		v.spares.blocks.Put(done)
 	}
 	v.old[first/spanSize] = nil
 	v.next.Store(int64(first + spanSize))

@@ -169,6 +169,7 @@ func (l *Lister) carry(row uint32, more highWords) {
 // the accounts while the next step is listed.
 func (l *Lister) Take() *Moves {
 	moves := l.moves()
+	l.condense()
 	for row := range l.touched.All {
 		var high highWords
 		if l.carries != nil {
@@ -183,6 +184,7 @@ func (l *Lister) Take() *Moves {
 		l.began[row], l.remoteIn[row] = s.in, 0
 	}
 	clear(l.touched)
+	moves.count()
 	l.turn, l.filling, l.carries, l.nones = 1-l.turn, false, nil, 0
 	return moves
 }
@@ -190,8 +192,10 @@ func (l *Lister) Take() *Moves {
 // namesAtMost reports whether the entries since the last Take have named no more than so many accounts, with "no account".
 func (l *Lister) namesAtMost(most int) bool {
 	moves, named := l.moves(), l.touched.Count()+bits.OnesCount64(l.nones)
-	for shard := 0; shard < Shards && named <= most && moves.len > 0; shard++ {
-		named += l.scratchFor(1)[0].accounts(moves.shards[shard])
+	for shard := 0; shard < Shards && named <= most; shard++ {
+		if some := moves.shards[shard]; len(some) > 0 {
+			named += l.scratchFor(1)[0].accounts(some)
+		}
 	}
 	return named <= most
 }
@@ -203,6 +207,7 @@ func (l *Lister) balances(before Balances) iter.Seq2[entry.Account, entry.Amount
 		for row := range l.touched.All {
 			*net.At(l.index.owner(row)) = entry.Amount(l.sums[row].in - l.sums[row].out - l.began[row])
 		}
+		l.moves().count()
 		for account, m := range l.moves().All {
 			*net.At(account) += m.Net()
 		}

@@ -10,11 +10,14 @@ import (
 )
 
 // Moves lists what some entries do to accounts, shard by shard, and in the entries' order within a shard.
-// Nothing is summed until the moves reach the accounts' own rows, so they take 16 bytes an entry, whatever its accounts.
+// As a rule nothing is summed until the moves reach the accounts' own rows, so they take 16 bytes an entry, whatever its accounts.
 // A nil Moves is empty.
 type Moves struct {
 	shards [Shards][]Move
-	len    int
+	// condensed has the former length of each shard that has been summed by account.
+	condensed [Shards]int32
+	// len is set once the list is whole.
+	len int
 }
 
 // Shards is how many parts the moves are listed in. A payment may have to wait for one, and more would make the listing miss the cache.
@@ -27,7 +30,10 @@ const (
 )
 
 // ShardOf gives an account's shard.
-func ShardOf(a entry.Account) int { return int(a / shardUnit % Shards) }
+func ShardOf(a entry.Account) int { return int((uint32(a)/shardUnit ^ homeShift(uint32(a))) % Shards) }
+
+// homeShift keeps the low numbers of different outposts in different shards. It is the home's lowest three bits, as the shard's highest.
+func homeShift(account uint32) uint32 { return account >> 19 & 0x380 }
 
 // Move is a part of an amount that leaves or reaches one account.
 type Move struct {
@@ -49,7 +55,7 @@ const (
 
 // Account is the account, given the move's shard.
 func (m Move) Account(shard int) entry.Account {
-	return entry.Account(m.of&^shardMask | uint32(shard)*shardUnit)
+	return entry.Account(m.of&^shardMask | (uint32(shard)^homeShift(m.of))*shardUnit)
 }
 
 // Kind is the move's kind.
@@ -84,7 +90,15 @@ func MovesOf(flows ...Flow) *Moves {
 	for i := range flows {
 		ms.addFlow(&flows[i])
 	}
+	ms.count()
 	return ms
+}
+
+func (ms *Moves) count() {
+	ms.len = 0
+	for i := range ms.shards {
+		ms.len += len(ms.shards[i])
+	}
 }
 
 // Len is the number of moves.
@@ -129,7 +143,6 @@ func (ms *Moves) RemoteCredits(home entry.Outpost) iter.Seq2[entry.Account, entr
 	}
 }
 
-// put leaves the counting to its caller.
 func (ms *Moves) put(a entry.Account, kind MoveKind, rank, digits uint32) {
 	shard := &ms.shards[ShardOf(a)]
 	*shard = append(*shard, Move{uint32(a)&^shardMask | (rank*moveKinds+uint32(kind))*shardUnit, digits})
@@ -141,12 +154,10 @@ func (ms *Moves) add(a entry.Account, kind MoveKind, amount entry.Total) {
 		for i, digits := range [...]uint32{uint32(amount.Hi >> 32), uint32(amount.Hi), uint32(amount.Lo >> 32)} {
 			if digits != 0 {
 				ms.put(a, kind, uint32(3-i), digits)
-				ms.len++
 			}
 		}
 	}
 	ms.put(a, kind, 0, uint32(amount.Lo))
-	ms.len++
 }
 
 // addFlow lists the debit last, so that the balance is sound after it.
@@ -165,7 +176,6 @@ func (ms *Moves) addFlow(f *Flow) {
 // addPayments lists the ordinary payments that come first, and gives their size. Given
 // streams and their gross sums, it adds to those, and stops at a payment that its stream may not make.
 func (ms *Moves) addPayments(entries entry.Packed, gross []entry.Total, streams int) (size int) {
-	listed := 0
 	for size < len(entries) {
 		h := entries[size:].First()
 		from, to, amount := h.From(), h.To(), uint64(h.Amount())
@@ -180,9 +190,8 @@ func (ms *Moves) addPayments(entries entry.Packed, gross []entry.Total, streams 
 		}
 		ms.put(from, Debit, 0, uint32(amount))
 		ms.put(to, Credit+MoveKind(uint32(-int32(from.Home()^to.Home()))>>31), 0, uint32(amount)) // a RemoteCredit if the homes differ
-		size, listed = size+h.Size(), listed+2
+		size += h.Size()
 	}
-	ms.len += listed
 	return size
 }
 
@@ -190,13 +199,13 @@ func (ms *Moves) addPayments(entries entry.Packed, gross []entry.Total, streams 
 func (ms *Moves) clear() {
 	const alwaysKept = 32
 	for i := range ms.shards {
-		if shard := &ms.shards[i]; cap(*shard) > 4*len(*shard)+alwaysKept {
+		if shard := &ms.shards[i]; cap(*shard) > 4*max(len(*shard), int(ms.condensed[i]))+alwaysKept {
 			*shard = nil
 		} else {
 			*shard = (*shard)[:0]
 		}
 	}
-	ms.len = 0
+	ms.len, ms.condensed = 0, [Shards]int32{}
 }
 
 func (ms *Moves) bytes() (bytes int64) {

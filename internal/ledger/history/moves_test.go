@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -32,6 +34,7 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 		if maps.DeleteFunc(want, isZero); !maps.Equal(maps.Collect(fs.balances(before)), want) {
 			t.Fatalf("the balances after %d entries are wrong", count)
 		}
+		fs.moves().count()
 		if moves := fs.moves().Len(); moves == 0 || moves > 2*count || len(fs.sums) == 0 {
 			t.Fatalf("%d entries have %d moves and %d rows", count, moves, len(fs.sums))
 		}
@@ -52,5 +55,24 @@ func TestOnlyAPaymentCountsAsDated(t *testing.T) {
 				t.Errorf("a %v with a release time has the flow %+v", kind, f)
 			}
 		}
+	}
+}
+
+func TestABusyAccountLeavesItsShardShort(t *testing.T) {
+	var l Lister
+	l.Begin(book{many: true}, allAtOnce)
+	employer, want := entry.NewAccount(1, 7), Flows{}
+	for n := range uint32(100_000) {
+		wage := []entry.Entry{{From: employer, To: entry.NewAccount(entry.Outpost(n%3), 1+n), Amount: entry.Amount(n) << (n % 40)}}
+		l.Add(entry.Packed{}.Append(1, wage))
+		want.Add(1, wage)
+	}
+	moves := l.Take()
+	if n := len(moves.Of(ShardOf(employer))); n > 1000 {
+		t.Errorf("the employer's shard has %d moves", n)
+	}
+	byAccount := func(a, b Flow) int { return cmp.Compare(a.Account, b.Account) }
+	if !slices.Equal(slices.SortedFunc(slices.Values(moves.Flows()), byAccount), slices.SortedFunc(slices.Values(want.Take()), byAccount)) {
+		t.Error("the moves have other sums than the entries")
 	}
 }

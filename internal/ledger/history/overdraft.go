@@ -3,49 +3,13 @@ package history
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
 )
 
 // A step must not take effect if it overdraws an account, so its moves are tried before they reach the rows.
-
-// scratch has a number for each account of one shard, by account number. They are all zero between uses.
-type scratch struct {
-	units [1 << 32 / Shards / shardUnit]*[shardUnit]entry.Amount
-	made  int
-	// These are by debit: its payer, the change to that account up to and with it, and the balance before the step.
-	payers            []entry.Account
-	changes, balances []entry.Amount
-}
-
-func (s *scratch) at(m Move) *entry.Amount {
-	unit := &s.units[m.of/(Shards*shardUnit)]
-	if *unit == nil {
-		*unit, s.made = new([shardUnit]entry.Amount), s.made+1
-	}
-	return &(*unit)[m.of%shardUnit]
-}
-
-func (s *scratch) forget(moves []Move) {
-	for _, m := range moves {
-		*s.at(m) = 0
-	}
-}
-
-func (s *scratch) bytes() int64 {
-	return capacity(s.units[:]) + int64(s.made)*shardUnit*8 + capacity(s.payers) + capacity(s.changes) + capacity(s.balances)
-}
-
-// accounts counts those that one shard's moves name.
-func (s *scratch) accounts(moves []Move) (n int) {
-	for _, m := range moves {
-		seen := s.at(m)
-		n, *seen = n+1-int(*seen), 1
-	}
-	s.forget(moves)
-	return n
-}
 
 // overdraws reports whether any debit in a shard's moves would take its account below zero.
 func (s *scratch) overdraws(shard int, moves []Move, before Balances) (found bool) {
@@ -70,38 +34,15 @@ func (s *scratch) overdraws(shard int, moves []Move, before Balances) (found boo
 	return found
 }
 
-// A thread is worth waking for shareMoves. Each needs its own scratch, of up to half a megabyte for an outpost.
-const shareMoves, mostShares = 1 << 15, 8
-
-// scratchFor gives the scratch of so many threads.
-func (l *Lister) scratchFor(threads int) []*scratch {
-	for len(l.scratch) < threads {
-		l.scratch = append(l.scratch, new(scratch))
-	}
-	return l.scratch[:threads]
-}
-
 // overdraws reports whether an entry since the last Take would overdraw a payer that has no row here.
 func (l *Lister) overdraws(before Balances) bool {
-	moves := l.moves()
-	if moves.len == 0 {
-		return false
-	}
-	var found [mostShares]bool
-	all := l.scratchFor(min(1+moves.len/shareMoves, mostShares))
-	try := func(share int) {
-		for shard := share; shard < Shards; shard += len(all) {
-			found[share] = found[share] || all[share].overdraws(shard, moves.shards[shard], before)
+	var found atomic.Bool
+	l.eachShard(0, func(s *scratch, shard int) {
+		if s.overdraws(shard, l.lists[l.turn].shards[shard], before) {
+			found.Store(true)
 		}
-	}
-	if l.parallel != nil {
-		l.parallel(len(all), try)
-	} else {
-		for share := range all {
-			try(share)
-		}
-	}
-	return slices.Contains(found[:], true)
+	})
+	return found.Load()
 }
 
 const overdraws = " would overdraw its account"

@@ -25,7 +25,8 @@ type Folder struct {
 	rows     *rowlog.Log
 	// serial names the next file. It begins at random, since the same rows lie in another order at each
 	// replica, and a file that is fetched from one must not pass for another's.
-	serial uint64
+	serial  uint64
+	unsaved table.Stock
 }
 
 // OpenFolder loads the checkpoint of a manifest into new accounts. With no manifest
@@ -135,9 +136,9 @@ type Checkpoint struct {
 func (f *Folder) Checkpoint() Checkpoint {
 	as := f.accounts
 	due := as.unsaved
-	swept := f.rows.Sweep(as.Len(), due.Count()+as.Installing()/4) // a step names an account about four times
+	swept := f.rows.Sweep(as.Len(), due.Estimate()+as.Installing()/4) // a step names an account about four times
 	due.SetRange(swept.From, swept.To)
-	as.unsaved = table.NewBits(as.Len())
+	as.unsaved = f.unsaved.Take(as.Len())
 	rows := as.copy(due)
 	return Checkpoint{f, rows, swept, as.shown, as.unshown, as.installing}
 }
@@ -150,6 +151,9 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 		c.installing.finish(math.MaxInt)
 		c.unshown = c.unshown.plus(c.installing.added)
 	}
+	if err := f.rows.Append(f.newName("rows"), len(c.copy.ids), c.swept, c.copy.encodeRows); err != nil {
+		return manifest, nil, err
+	}
 	if err := c.copy.verifyCredits(c.shown.plus(c.unshown)); err != nil {
 		return manifest, nil, err
 	}
@@ -157,9 +161,7 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 	if err != nil {
 		return manifest, nil, err
 	}
-	if err := f.rows.Append(f.newName("rows"), len(c.copy.ids), c.swept, c.copy.encodeRows); err != nil {
-		return manifest, nil, err
-	}
+	f.unsaved.Refill(len(c.copy.ids))
 	names, files, err := c.copy.names.Save()
 	if err != nil {
 		return manifest, nil, err
