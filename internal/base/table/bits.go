@@ -77,4 +77,8 @@ func (s *Stock) Take(rows int) Bits {
 }
 
 // Refill makes a set for the next Take, with room for a table of so many rows to grow.
-func (s *Stock) Refill(rows int) { s.ready.Store(new(NewBits(rows + rows/16))) }
+func (s *Stock) Refill(rows int) {
+	b := NewBits(rows + rows/16)
+	clear(b) // or whoever first sets a bit in each page would wait for the system to provide it
+	s.ready.Store(&b)
+}

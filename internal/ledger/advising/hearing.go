@@ -45,8 +45,7 @@ func (a *Adder) sift(encoded [][]byte, lastClosing uint64) []siftedChunk {
 	return slices.DeleteFunc(chunks, func(c siftedChunk) bool { return c.Header == nil })
 }
 
-// addToSifted sums the later credits of the chunks that arrivals will have overtaken. An account that has
-// any becomes special, since it must have its advice before they are added.
+// addToSifted sums the later credits of the chunks that arrivals will have overtaken.
 func (w *addition) addToSifted(chunks []siftedChunk) error {
 	var overtaken []readChunk
 	for _, c := range chunks {
@@ -54,24 +53,33 @@ func (w *addition) addToSifted(chunks []siftedChunk) error {
 			overtaken = append(overtaken, readChunk{c.Chunk, slices.Concat(c.plain, c.credits)})
 		}
 	}
-	standing := len(w.later)
-	if err := w.addToNews(overtaken); err != nil || len(w.later) == standing {
-		return err
+	return w.addToNews(overtaken)
+}
+
+// prepareLater hands the later credits over to the rows' own work, advice by advice.
+func (w *addition) prepareLater() {
+	type sums struct {
+		to   []advice.Credit
+		each []entry.Total
 	}
-	hasLater := map[entry.Account]bool{}
-	for _, l := range w.later[standing:] {
-		hasLater[l.Account] = true
-	}
-	for i := range chunks {
-		c := &chunks[i]
-		c.plain = slices.DeleteFunc(c.plain, func(credit advice.Credit) bool {
-			if hasLater[credit.Account] {
-				c.credits = append(c.credits, credit)
+	var headers []*advice.Header
+	of := map[*advice.Header]*sums{}
+	for _, l := range w.later {
+		s := of[l.advice]
+		if s == nil { // each chunk has its own copy of the header
+			if i := slices.IndexFunc(headers, l.advice.Equal); i >= 0 {
+				s = of[headers[i]]
+			} else {
+				s, headers = new(sums), append(headers, l.advice)
 			}
-			return hasLater[credit.Account]
-		})
+			of[l.advice] = s
+		}
+		s.to, s.each = append(s.to, l.Credit), append(s.each, l.sum)
 	}
-	return nil
+	for _, h := range headers {
+		w.prepared = append(w.prepared, w.Accounts.PrepareLater(h, of[h].to, of[h].each))
+	}
+	w.later = nil
 }
 
 // gather groups chunks by advice.

@@ -44,14 +44,16 @@ const maxAgreed = 1 << 16
 // Added is what the Adder's work came to.
 type Added struct {
 	heard []heard
-	later []laterCredits
+	// From format 7 on, the later credits end up as prepared.
+	later    []laterCredits
+	prepared []money.Prepared
 	// otherBranch is an advice that sums up other entries of a stream than are held here.
 	otherBranch *advice.Header
 	stream      entry.Outpost
 }
 
 // News reports whether it has anything to install.
-func (a *Added) News() bool { return len(a.heard)+len(a.later) > 0 }
+func (a *Added) News() bool { return len(a.heard)+len(a.later)+len(a.prepared) > 0 }
 
 type readChunk struct {
 	advice.Chunk
@@ -104,6 +106,7 @@ func (a *Adder) Begin(format formats.Format, encoded [][]byte, lastClosing uint6
 		} else if err == nil {
 			err = w.addToSifted(chunks)
 			w.heard = a.gather(chunks)
+			w.prepareLater()
 		}
 		return w.Added, err
 	}
@@ -231,7 +234,7 @@ func (w *addition) compare(h *advice.Header, s entry.Outpost) error {
 // InstallAdded gives effect to the Adder's work, but for the totals that it returns, which the caller must pass to money's Install. It must follow Install.
 func (ad *Adviser) InstallAdded(a *Added) (totals []money.Prepared) {
 	if ad.Adder.Credit.Counts == nil { // the arrived credits have been withdrawn since the work began
-		a.later, a.otherBranch = nil, nil
+		a.later, a.prepared, a.otherBranch = nil, nil, nil
 	}
 	if h := a.otherBranch; h != nil {
 		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised credits from other entries of %s than are held here", ad.Names[h.Author], ad.Names[a.stream]))
@@ -251,5 +254,5 @@ func (ad *Adviser) InstallAdded(a *Added) (totals []money.Prepared) {
 	for _, l := range a.later {
 		ad.Accounts.AddLater(l.advice, l.Credit, l.sum)
 	}
-	return totals
+	return append(totals, a.prepared...)
 }

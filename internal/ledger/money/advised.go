@@ -22,11 +22,15 @@ func (c advised) hash(id entry.Account) uint64 {
 	if c.advice == nil {
 		return 0
 	}
-	through := uint64(c.advice.Through) << 1
-	if c.withdrawn {
-		through |= 1
+	return hashAdvised(id, hashTotal(id, c.total)^3*hashTotal(id, c.later), c.advice.Through, c.withdrawn)
+}
+
+func hashAdvised(id entry.Account, totals uint64, through entry.Stamp, withdrawn bool) uint64 {
+	state := uint64(through) << 1
+	if withdrawn {
+		state |= 1
 	}
-	return mix(hashTotal(id, c.total)^3*hashTotal(id, c.later)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
+	return mix(totals^0x3c6ef372fe94f82b, (state^uint64(id)<<32)^0xa54ff53a5f1d36f1)
 }
 
 // withLater is the advised credits with the arrived ones beyond them.

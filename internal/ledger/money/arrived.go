@@ -59,9 +59,13 @@ func (as *Accounts) RestsOnWithdrawn(id entry.Account) bool {
 
 // AddLater adds arrived credits that lie beyond the advice h, if the account still has its total from that advice.
 func (as *Accounts) AddLater(h *advice.Header, to advice.Credit, credits entry.Total) {
-	if c := as.advisedAt(to.Account); !c.withdrawn && c.total == to.Total && h.Equal(c.advice) {
+	if c := as.advisedAt(to.Account); c.standsAt(h, to.Total) {
 		as.advise(to.Account, c, advised{total: c.total, advice: c.advice, later: c.later.Plus(credits)})
 	}
+}
+
+func (c advised) standsAt(h *advice.Header, total entry.Total) bool {
+	return !c.withdrawn && c.total == total && h.Equal(c.advice)
 }
 
 // Arrive clears some credits at once. Each has the sum of what has newly arrived for its account.

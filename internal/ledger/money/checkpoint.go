@@ -177,8 +177,8 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 
 // verifyCredits holds the advised and arrived credits against their hashes, since the rows' checks leave them out.
 func (c *Copy) verifyCredits(sums hashes) error {
-	for n, credits := range c.advised.all {
-		sums.advised -= credits.hash(entry.NewAccount(c.home, n))
+	for n, r := range c.advised.rows.All() {
+		sums.advised -= c.advised.hash(entry.NewAccount(c.home, n), r)
 	}
 	if c.arrivals == nil {
 		sums.arrived = 0

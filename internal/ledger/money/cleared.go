@@ -39,6 +39,8 @@ type advisedRow struct {
 	header uint32
 }
 
+func (r advisedRow) low() uint64 { return uint64(r.total[1])<<32 | uint64(r.total[0]) }
+
 const (
 	isWithdrawn = 1 << iota
 	hasExtra
@@ -53,7 +55,7 @@ type advisedExtra struct {
 
 func (s *advisedSums) unpack(n uint32, r advisedRow) advised {
 	c := advised{
-		total:  entry.Total{Lo: uint64(r.total[1])<<32 | uint64(r.total[0])},
+		total:  entry.Total{Lo: r.low()},
 		advice: s.headers[r.header>>advisedFlagBits], withdrawn: r.header&isWithdrawn != 0,
 	}
 	if r.header&hasExtra != 0 {
@@ -61,6 +63,14 @@ func (s *advisedSums) unpack(n uint32, r advisedRow) advised {
 		c.total.Hi, c.later = extra.high, extra.later
 	}
 	return c
+}
+
+// hash is that of a row's advised credits. It is for passes over millions of rows, which unpacking would slow severalfold.
+func (s *advisedSums) hash(id entry.Account, r advisedRow) uint64 {
+	if r.header&hasExtra != 0 {
+		return s.unpack(id.Number(), r).hash(id)
+	}
+	return hashAdvised(id, hashTotal(id, entry.Total{Lo: r.low()}), s.headers[r.header>>advisedFlagBits].Through, r.header&isWithdrawn != 0)
 }
 
 // get gives the advised credits of an own account's number, which may be void.

@@ -68,10 +68,10 @@ func (as *Accounts) prepare(moves *history.Moves, final bool) (all Prepared) {
 
 // PrepareArrived is Arrive for Install to carry out, from format 7 on. It needs no lock.
 func (as *Accounts) PrepareArrived(credits []advice.Credit) Prepared {
-	return as.prepareCredits(nil, credits)
+	return as.prepareCredits(nil, credits, nil)
 }
 
-func (as *Accounts) prepareCredits(h *advice.Header, credits []advice.Credit) (p Prepared) {
+func (as *Accounts) prepareCredits(h *advice.Header, credits []advice.Credit, later []entry.Total) (p Prepared) {
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
 	if len(credits) == 0 {
@@ -84,15 +84,22 @@ func (as *Accounts) prepareCredits(h *advice.Header, credits []advice.Credit) (p
 			p.absent = append(p.absent, credit.Account)
 		}
 	}
-	sorted, start := make([]advice.Credit, len(credits)), 0
+	sorted, sortedLater, start := make([]advice.Credit, len(credits)), make([]entry.Total, len(later)), 0
 	for shard, n := range ends {
 		if ends[shard] = start; n > 0 {
-			p.runs, start = append(p.runs, creditRun{credits: sorted[start : start+n], advice: h}), start+n
+			run := creditRun{credits: sorted[start : start+n], advice: h}
+			if later != nil {
+				run.later = sortedLater[start : start+n]
+			}
+			p.runs, start = append(p.runs, run), start+n
 		}
 	}
-	for _, credit := range credits {
+	for i, credit := range credits {
 		end := &ends[history.ShardOf(credit.Account)]
-		sorted[*end], *end = credit, *end+1
+		if sorted[*end] = credit; later != nil {
+			sortedLater[*end], p.standIn = later[i], p.standIn+3*hashTotal(credit.Account, later[i])
+		}
+		*end++
 	}
 	return p
 }

@@ -56,6 +56,11 @@ func playInstalls(b *bank, lock sync.Locker, deferred bool, begun func(step int)
 				advised = append(advised, advice.Credit{Account: f.Account, Total: b.FinalCredit(f.Account).Plus(f.RemoteIn)})
 			}
 		}
+		var later []entry.Total
+		extended := slices.Clone(advised[:len(advised)/2])
+		for range extended {
+			later = append(later, total())
+		}
 		b.Reached = h.Through - 2
 		verdict := b.Judge()()
 		parts := []Prepared{b.PreparePending(history.MovesOf(fresh...)), b.PrepareFinal(history.MovesOf(last...))}
@@ -64,10 +69,13 @@ func playInstalls(b *bank, lock sync.Locker, deferred bool, begun func(step int)
 			if b.End(&verdict); deferred {
 				plain, special := b.Sifter().Sift(h, advised)
 				b.Clear(h, special)
-				parts = append(parts, b.PrepareArrived(arrived), b.PrepareAdvised(h, plain))
+				parts = append(parts, b.PrepareArrived(arrived), b.PrepareAdvised(h, plain), b.PrepareLater(h, extended, later))
 			} else {
 				b.Arrive(arrived)
 				b.Clear(h, b.News(advised))
+				for i, to := range extended {
+					b.AddLater(h, to, later[i])
+				}
 			}
 			b.Install(parts...)
 			begun(step)

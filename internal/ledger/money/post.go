@@ -114,8 +114,12 @@ func (p *poster) credits(r *creditRun) {
 		if r.advice == nil {
 			old := as.arrivals.get(id.Number())
 			p.added = p.added.plus(as.rearrive(id, a.Account, e.credits, old, arrived{old.cleared.Plus(credit.Total), old.spent}, p.when))
-		} else if old := as.cleared.get(id.Number()); old.isNews(credit.Total, e.credits) && old.yieldsTo(r.advice, credit.Total) {
-			p.added = p.added.plus(as.readvise(id, a.Account, e.credits, old, advised{total: credit.Total, advice: r.advice}, r.header, p.when))
+		} else if old, to := as.cleared.get(id.Number()), (advised{total: credit.Total, advice: r.advice}); r.later == nil {
+			if old.isNews(credit.Total, e.credits) && old.yieldsTo(r.advice, credit.Total) {
+				p.added = p.added.plus(as.readvise(id, a.Account, e.credits, old, to, r.header, p.when))
+			}
+		} else if to.later = old.later.Plus(r.later[i]); old.standsAt(r.advice, credit.Total) {
+			p.added = p.added.plus(as.readvise(id, a.Account, e.credits, old, to, r.header, p.when))
 		}
 		p.store(id, a.Account, &e, 0)
 	}
@@ -127,7 +131,9 @@ type creditRun struct {
 	// advice is nil if they have arrived. Otherwise they are its totals, and header is its place.
 	advice *advice.Header
 	header uint32
-	next   int32
+	// later, if it is set, has a sum for each total. The run then only adds those to the accounts that have their totals already.
+	later []entry.Total
+	next  int32
 }
 
 // edited is a row's whole sums while they change.

@@ -42,5 +42,10 @@ func (s Sifter) Sift(h *advice.Header, credits []advice.Credit) (plain, special 
 
 // PrepareAdvised is Clear for Install to carry out, for credits that Sift has found plain. It needs no lock.
 func (as *Accounts) PrepareAdvised(h *advice.Header, credits []advice.Credit) Prepared {
-	return as.prepareCredits(h, credits)
+	return as.prepareCredits(h, credits, nil)
+}
+
+// PrepareLater is AddLater for Install to carry out, with a sum for each credit. It needs no lock.
+func (as *Accounts) PrepareLater(h *advice.Header, to []advice.Credit, sums []entry.Total) Prepared {
+	return as.prepareCredits(h, to, sums)
 }
