@@ -77,7 +77,8 @@ var callersLeast int64
 var (
 	// Accounts is 60 bytes for a row, and the rest for its advised credits: 16 at the author of an advice, and 12 at its receiver.
 	Accounts = declare(Part{Name: "accounts", Each: Account, Least: 76})
-	// Sums is a row and a flow for each half of a step, with the slack of their slices. A step touches at most mostSummed accounts.
+	// Sums is the moves of both halves of two steps, with the slack of their slices, and the rows in which a small network sums them first.
+	// It grows no further beyond mostSummed accounts.
 	Sums = declare(Part{Name: "sums", Each: Account, Least: 220})
 	// Terms is the rows of the accounts that have had a hold, a freeze, a closing or a limit. Its most has room for all four for 60,000 accounts.
 	// No row is refused: up to that most they cost the other parts loans, and beyond it they count like accounts past the promise.
