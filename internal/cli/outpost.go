@@ -12,6 +12,7 @@ import (
 type outpostCommand struct {
 	List   listOutpostsCommand  `cmd:"" help:"List the outposts, and bring the admin folder up to date with them."`
 	Add    addOutpostCommand    `cmd:"" help:"Add an outpost to the running network."`
+	Carry  carryOutpostCommand  `cmd:"" help:"Give a new outpost the history from a disk, in place of weeks on its link."`
 	Retire retireOutpostCommand `cmd:"" help:"Have an outpost leave for good, with its money going to an account elsewhere."`
 	Move   moveOutpostCommand   `cmd:"" help:"Restore a destroyed outpost at a survivor's site."`
 	Excuse excuseOutpostCommand `cmd:"" help:"Let a restore go on without a joining or retiring outpost that never answers."`

@@ -30,6 +30,9 @@ type announcer struct {
 	registrar interface {
 		lacked(*roster.Roster) []roster.Site
 	}
+	carrying interface {
+		tell(*status.Peer, *ledger.Summary)
+	}
 	links interface{ FollowNetwork() }
 	reads readChecker
 	// onFrozen is called for each summary in which finality waits for a closing.
@@ -146,6 +149,7 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 		}
 		own.Chains = append(own.Chains, chain)
 	}
+	a.carrying.tell(&own, s)
 	if !s.Roster.Changed() {
 		return own.Encode()
 	}

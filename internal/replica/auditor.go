@@ -26,6 +26,9 @@ type auditor struct {
 	closer closingListener
 	// registrar sees each status, even one that can't be read yet.
 	registrar interface{ hear(link.PeerStatus) }
+	carrying  interface {
+		hear(entry.Outpost, *status.Peer, *ledger.Summary)
+	}
 	control   committer
 	reads     readChecker
 
@@ -81,6 +84,7 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 				continue
 			}
 			a.closer.hear(heard, &peer)
+			a.carrying.hear(heard.From, &peer, l.Summary())
 			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
 				a.control.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
 			}

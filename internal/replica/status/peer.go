@@ -20,6 +20,8 @@ const (
 	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion, arrivedStatusVersion = 1, 2, 3, 4, 5
 	// withCurrency is added to the version if the three letters of a currency follow it.
 	withCurrency, currencyLetters = 0x40, 3
+	// withChains is added if Asked and Vouched follow that.
+	withChains = 0x20
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -38,6 +40,8 @@ type Peer struct {
 	Answer closing.Answer
 	// Revoked crosses links with FinalThrough.
 	Revoked token.Tally
+	// Asked has the places at which it wants the others' chains, and Vouched its own answers. See package carried.
+	Asked, Vouched []Chain
 }
 
 // ChainPrefix is the start of a stream's chained hash.
@@ -51,7 +55,11 @@ func ChainOf(view *streamstore.View, s entry.Outpost, count entry.Number) (Chain
 
 // Encode gives the status without any RosterNews.
 func (o *Peer) Encode() []byte {
-	buf := wire.Int(append([]byte{statusVersion}, o.Currency...), o.Clock)
+	buf, chains := append([]byte{statusVersion}, o.Currency...), len(o.Asked)+len(o.Vouched) > 0
+	if chains {
+		buf = AppendChains(AppendChains(buf, o.Asked), o.Vouched)
+	}
+	buf = wire.Int(buf, o.Clock)
 	since := func(t entry.Time) { buf = wire.Int(buf, o.Clock.Sub(t)) }
 	buf = append(wire.Uint(buf, o.FinalPosition), o.FinalHash[:]...)
 	buf = wire.Uint(buf, o.HeldBackBy)
@@ -102,6 +110,9 @@ func (o *Peer) Encode() []byte {
 	if o.Currency != "" {
 		buf[0] |= withCurrency
 	}
+	if chains {
+		buf[0] |= withChains
+	}
 	return buf
 }
 
@@ -135,10 +146,14 @@ func Entrance(status []byte, founders int) link.Entrance {
 func DecodePeer(data []byte, outposts int) (Peer, error) {
 	r := wire.Reader{Rest: data}
 	version, currency := readVersion(&r)
+	var asked, vouched []Chain
+	if version&withChains != 0 {
+		version, asked, vouched = version&^withChains, ReadChains(&r), ReadChains(&r)
+	}
 	if err := disk.CheckVersion("an outpost's status", version, arrivedStatusVersion); err != nil && (version < statusVersion || version > arrivedStatusVersion) {
 		return Peer{}, err
 	}
-	o := Peer{Outpost: Outpost{Heard: true, Currency: currency, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts)}
+	o := Peer{Outpost: Outpost{Heard: true, Currency: currency, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts), Asked: asked, Vouched: vouched}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))

@@ -27,7 +27,7 @@ var sampleStatus = Peer{Outpost{
 	Closings: 2, LastClosing: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
 	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
 	Teaches: closing.Closings{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
-}, token.Tally{}}
+}, token.Tally{}, nil, nil}
 
 var (
 	sampleBallot  = closing.Ballot{Round: 2, Life: 5, Closer: 1}
@@ -58,7 +58,9 @@ func TestPeerStatusRoundTrip(t *testing.T) {
 	finalOnly.Cleared, finalOnly.FinalThrough = 0, finalOnly.Frontier
 	named := pinned
 	named.Currency = "EUR"
-	for status, version := range map[*Peer]byte{&named: 4 | withCurrency, &sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
+	asking := named
+	asking.Asked, asking.Vouched = []Chain{{Stream: 1, Count: 4096}}, []Chain{{Count: 8192, Hash: [16]byte{15: 1}}}
+	for status, version := range map[*Peer]byte{&asking: 4 | withCurrency | withChains, &named: 4 | withCurrency, &sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
 		data := status.Encode()
 		if got, err := DecodePeer(data, 2); err != nil || data[0] != version || !reflect.DeepEqual(&got, status) {
 			t.Errorf("version %d gave %+v, %v", data[0], got, err)

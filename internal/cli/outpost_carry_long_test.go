@@ -1,0 +1,47 @@
+//go:build long
+
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// Vesta's link would need half an hour of wall time for this history.
+func TestANewcomerTakesTheHistoryFromABackup(t *testing.T) {
+	o := newOperator(t)
+	o.write("accounts.csv", "account,name,balance\nearth-1:1,Depot,1000000000.00\nearth-1:2,Shop,0\n")
+	o.run("up --outposts 1 --replicas 1 --accounts accounts.csv --detach", 0, "")
+	o.run("backup create young --replica earth-1/1", 0, "")
+	c, err := o.lab().Client(0)
+	o.check(err)
+	defer c.Close()
+	const snapshot = ".meridian/earth-1-1/data/snapshot"
+	for before, n := o.digest(snapshot), 0; o.digest(snapshot) == before; {
+		batch := &api.PayBatchRequest{}
+		for range 5000 {
+			n++
+			batch.Payments = append(batch.Payments, &api.Payment{Key: fmt.Sprintf("bulk-%08d", n), From: "earth-1:1", To: "earth-1:2", AmountMinor: int64(1 + n*n%9973)})
+		}
+		_, err := c.PayBatch(t.Context(), batch)
+		o.check(err)
+	}
+	o.run("backup create old --replica earth-1/1", 0, "")
+	o.run("outpost add vesta --link earth-1 --delay 2s --rate 4kbit/s --replicas 1", 0, "")
+
+	o.run("outpost carry young --replica vesta/1", 1, "too little history")
+	o.run("outpost carry nowhere --replica vesta/1", 1, "no vault")
+	o.run("outpost carry old --replica vesta/1", 0, "entries from a copy of earth-1")
+	labtest.Await(t, "the copy to be used up", func() bool {
+		_, err := os.Stat(o.path(".meridian/vesta-1/data/carried-history"))
+		return err != nil
+	})
+	if log, err := os.ReadFile(o.path(".meridian/vesta-1/log")); err != nil || !strings.Contains(string(log), "has all of the carried history") {
+		t.Errorf("Vesta's log doesn't say that it used the copy: %v", err)
+	}
+}

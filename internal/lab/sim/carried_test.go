@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/carried"
+	"meridian.example/meridian/internal/replica/vault"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+const (
+	// carriedEntries are paid at each founder, with memos that can't be compressed. A newcomer's link takes linkNeeds over them, at least.
+	carriedEntries = 5 * block.Size
+	thinLink       = 4000
+	linkNeeds      = 2 * carriedEntries * 16 * 8 / thinLink * time.Second
+)
+
+var carriedDir = path.Join(dataDir, carried.Folder)
+
+// oldWorld has two founders with a history in their vaults, and a newcomer on a thin link that has yet to start. Worlds differ by salt.
+func oldWorld(t *testing.T, salt string) *World {
+	n := WithNewcomers(SmallNetwork(2, 3, func() time.Duration { return lightTime }), 1, func(entry.Outpost) network.Link {
+		return network.Link{To: Near, Delay: 2 * time.Second, Rate: thinLink}
+	})
+	w := NewWorld(t, loop.NewSim(1), n)
+	w.AddVaults()
+	w.stopped = 1 << Third
+	w.Heal()
+	for batch := range carriedEntries / block.Size {
+		for _, home := range []entry.Outpost{Near, Far} {
+			b := w.Bulk(home, block.Size)
+			for i := range b.Requests {
+				b.Requests[i].Memo = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, salt, home, batch, i)))
+			}
+			w.payUnchecked(home, b)
+		}
+	}
+	w.Converge()
+	w.Await(time.Minute, "a snapshot with that history", func() bool {
+		w.pass(time.Minute)
+		entries, _ := w.carry(w.OpenVault(Near), w.Outposts[Third][0])
+		return entries >= 2*carriedEntries
+	})
+	w.Must(w.Outposts[Third][0].disk.RemoveAll(carriedDir))
+	return w
+}
+
+func (w *World) carry(from *vault.Vault, to *Machine) (entries uint64, _ error) {
+	return carried.Take(context.Background(), from, to.disk, carriedDir, func(n int, f func(int)) {
+		for i := range n {
+			f(i)
+		}
+	})
+}
+
+func (w *World) carryToAll(from *vault.Vault, home entry.Outpost) {
+	for _, m := range w.Outposts[home] {
+		_, err := w.carry(from, m)
+		w.Must(err)
+	}
+}
+
+// startNewcomer gives the time at which Third began to join.
+func (w *World) startNewcomer() entry.Time {
+	w.Must(w.seat(Near, Third))
+	w.Restart(Third)
+	return w.missionTime()
+}
+
+// awaitHistory requires an outpost to serve in a third of the time that its link would need, and its copies to go.
+func (w *World) awaitHistory(home entry.Outpost, began entry.Time) {
+	w.t.Helper()
+	w.Await(w.Net.Wall(linkNeeds/3-w.missionTime().Sub(began)), "the carried history", func() bool {
+		return w.Leader(home) != nil && w.Leader(home).Replica.Summary().Serves() && w.heldAt(home, Near) >= carriedEntries
+	})
+	for _, m := range w.Outposts[home] {
+		w.Await(10*time.Second, "the copy to be deleted", func() bool {
+			_, err := m.disk.Stat(carriedDir)
+			return err != nil
+		})
+	}
+	w.requireOneLedger()
+}
+
+func TestANewcomerTakesTheHistoryFromACarriedDisk(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	for name, join := range map[string]func(w *World) (began entry.Time){
+		"before it starts": func(w *World) entry.Time {
+			w.carryToAll(w.OpenVault(Near), Third)
+			names, err := w.Outposts[Third][0].disk.List(carriedDir)
+			w.Require(err == nil && !strings.Contains(fmt.Sprint(names), "keys"), "the copy has %v, %v", names, err)
+			return w.startNewcomer()
+		},
+		"while it runs": func(w *World) entry.Time {
+			began := w.startNewcomer()
+			w.pass(2 * time.Minute)
+			w.carryToAll(w.OpenVault(Near), Third)
+			return began
+		},
+		"through a power cut at its leader": func(w *World) entry.Time {
+			w.Options.StepLimit = block.Size
+			w.carryToAll(w.OpenVault(Near), Third)
+			began := w.startNewcomer()
+			w.Await(time.Minute, "a part", func() bool { return w.Leader(Third) != nil && w.heldAt(Third, Near) >= block.Size })
+			leader := w.Leader(Third)
+			w.Require(w.heldAt(Third, Near) < carriedEntries, "it has all already")
+			leader.CutPower()
+			w.Sim.Run(time.Second)
+			leader.Start()
+			return began
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := oldWorld(t, "")
+			w.awaitHistory(Third, join(w))
+		})
+	}
+}
+
+// The other world has the same id and genesis, so only the chains tell its history from this one's.
+func TestAnotherHistoryOnACarriedDiskIsNeverTakenIn(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w, other := oldWorld(t, ""), oldWorld(t, "other")
+	w.carryToAll(other.OpenVault(Near), Third)
+	w.startNewcomer()
+	w.Await(time.Minute, "the alarm", func() bool { return w.Leader(Third) != nil && w.Leader(Third).alarmSays("are not those that") })
+	w.pass(2 * time.Minute)
+	w.Require(w.heldAt(Third, Near)+w.heldAt(Third, Far) < block.Size, "the newcomer holds more than its link has brought")
+
+	began := w.missionTime()
+	w.carryToAll(w.OpenVault(Near), Third)
+	w.awaitHistory(Third, began)
+	w.Require(len(w.Leader(Third).Own().Alarms) == 0, "the alarms are %v", w.Leader(Third).Own().Alarms)
+}
+
+func TestAnOutpostThatIsRestoredFromItsPeersTakesACarriedDiskToo(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w := oldWorld(t, "")
+	w.carryToAll(w.OpenVault(Near), Third)
+	w.awaitHistory(Third, w.startNewcomer())
+	w.destroy(Third)
+	w.restore(Third, nil, ledger.Restore{})
+	began := w.missionTime()
+	w.Sim.Run(2 * time.Second)
+	w.carryToAll(w.OpenVault(Near), Third)
+	w.awaitHistory(Third, began)
+}

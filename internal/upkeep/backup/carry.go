@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/carried"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// Carried is what Carry has given a replica.
+type Carried struct {
+	Replica string `json:"replica"`
+	From    string `json:"from"`
+	Entries uint64 `json:"entries"`
+}
+
+// Carry gives a replica the final history of a vault or a backup of any outpost of its network.
+func Carry(ctx context.Context, r *folder.Replica, location string) (*Carried, error) {
+	store, err := vault.At(location)
+	if err != nil {
+		return nil, err
+	}
+	owner, _, err := vault.Identify(store)
+	if err != nil {
+		return nil, err
+	}
+	if own := vault.OwnerOf(r.Network, r.Home); owner.Network != own.Network || owner.Genesis != own.Genesis {
+		return nil, fmt.Errorf("%s is a copy of %s in another network", location, owner.Outpost)
+	}
+	v, err := vault.Open(store, owner)
+	if err != nil {
+		return nil, err
+	}
+	threads := loop.NewReal()
+	defer threads.Stop()
+	v.Parallel = threads.Parallel
+	entries, err := carried.Take(ctx, v, vfs.Default, filepath.Join(r.DataDir, carried.Folder), threads.Parallel)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	return &Carried{Replica: r.Name(), From: owner.Outpost, Entries: entries}, nil
+}
