@@ -1770,7 +1770,7 @@ func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself, and given only to operators and auditors.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`

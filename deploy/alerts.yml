@@ -160,6 +160,12 @@ groups:
         annotations:
           summary: "A replica of {{ $labels.outpost }} lists acknowledged payments that another outpost's restore has dropped"
 
+      - alert: MeridianCarriedHistory
+        expr: max by (outpost) (meridian_alarm{kind="carried"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} can't use the history that was carried to it"
+
       - alert: MeridianVault
         expr: max by (outpost) (meridian_alarm{kind="vault"}) == 1
         for: 1m

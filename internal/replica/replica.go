@@ -34,6 +34,7 @@ type Replica struct {
 	controller *controller
 	digests    *digests
 	announcer  *announcer
+	carrying   *carrying
 	closer     *closer
 	dismisser  *dismisser
 	formats    *peerFormats

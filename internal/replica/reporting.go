@@ -36,7 +36,7 @@ func (r *Replica) connectReporter() {
 	r.reporter.Config = report.Config{
 		File: r.net, Atlas: r.place, Home: r.home, Slot: r.slot, OldestFormat: r.oldest,
 		Ledger: reportedLedger{&r.state, r.announcer}, Links: &r.links, Members: r.gossip, Clock: r.time, Disks: r.space, Vault: &r.vault.watch,
-		Group: &r.group, Monitor: r.monitor, Digests: r.digests, Keys: r.keys, Formats: r.formats, Contacts: &contactsWatch{place: r.place}, Restores: r.closer,
+		Group: &r.group, Monitor: r.monitor, Digests: r.digests, Keys: r.keys, Formats: r.formats, Contacts: &contactsWatch{place: r.place}, Restores: r.closer, Carried: r.carrying,
 	}
 }
 

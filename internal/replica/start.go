@@ -61,15 +61,16 @@ func Start(c Config) (*Replica, error) {
 	})
 	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, control: r.controller}
 	registrar := &registrar{place: here, state: state, recalled: c.recalled(), links: links, reporter: r.reporter, control: r.controller}
+	r.carrying = newCarrying(&c, r)
 	r.announcer = &announcer{
 		place: here, state: state, now: now, shown: here.Network(),
-		reporter: r.reporter, closer: r.closer, registrar: registrar, links: links, reads: r, onFrozen: r.closer.wake,
+		reporter: r.reporter, closer: r.closer, registrar: registrar, carrying: r.carrying, links: links, reads: r, onFrozen: r.closer.wake,
 	}
-	auditor := newAuditor(&auditor{place: here, state: state, loop: chores, now: now, closer: r.closer, registrar: registrar, control: r.controller, reads: r})
+	auditor := newAuditor(&auditor{place: here, state: state, loop: chores, now: now, closer: r.closer, registrar: registrar, carrying: r.carrying, control: r.controller, reads: r})
 	backlogs := &backlogs{place: here, state: state, links: links, reads: r}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, trigger: loop.Trigger(proposing, r.stepper.step), now: now, limit: c.Options.StepLimit,
-		links: links, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
+		links: r.carrying, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
 		announcer: r.announcer, digests: r.digests, auditor: auditor, backlogs: backlogs, group: group,
 	}
 	links.Links = link.Start(link.Config{
@@ -135,6 +136,7 @@ func Start(c Config) (*Replica, error) {
 	loop.Every(chores, c.Network.Wall(outlook.LoadsEvery), func() { _ = r.Check(r.reporter.WatchLoads()) })
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
+		r.carrying.feeder.Look()
 		r.time.remember()
 	})
 	return r, nil

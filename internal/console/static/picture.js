@@ -14,6 +14,7 @@ const ALARMS = {
   diverged: "Its replicas disagree, so it takes no payments.",
   upgrade_needed: "It has been sent data that only a newer release can read.",
   covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
+  carried: "It can't use the history that was carried to it, so it waits for its links to bring that.",
   given_up: "It has a list of payments that another outpost lost in a disaster, which an operator must go through.",
   currency: "Its settings name no currency, or not the same one as another outpost.",
   history: "A replica is still fetching old data, which has too few copies or can't be had.",

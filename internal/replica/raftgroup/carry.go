@@ -203,7 +203,24 @@ func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
 	return l.log.Append(record)
 }
 
+// StateIn gives the Snapshot.State in the content of a HeldSnapshot's Description.
+func StateIn(description []byte) ([]byte, error) {
+	s, err := decodeDescription(description)
+	if err != nil {
+		return nil, err
+	}
+	return s.state, nil
+}
+
 func (l *Layer) decode(description []byte) (*stored, error) {
+	s, err := decodeDescription(description)
+	if err == nil && s.point != l.log.Base() {
+		return nil, disk.Corruptf("the snapshot is malformed")
+	}
+	return s, err
+}
+
+func decodeDescription(description []byte) (*stored, error) {
 	content, err := disk.Unseal("the snapshot", description)
 	if err == nil {
 		err = checkVersion("the snapshot", content[0], coldVersion)
@@ -212,7 +229,7 @@ func (l *Layer) decode(description []byte) (*stored, error) {
 		return nil, err
 	}
 	s, err := decodeSnapshot(content[0], &wire.Reader{Rest: content[1:]})
-	if err != nil || s.point != l.log.Base() {
+	if err != nil {
 		return nil, disk.Corruptf("the snapshot is malformed")
 	}
 	return s, nil

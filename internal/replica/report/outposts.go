@@ -138,6 +138,9 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 	if detail := r.buildingsAlarm(&g, replicas); detail != "" {
 		alarm(status.AlarmBuildings, "%s", detail)
 	}
+	if detail := r.Carried.Alarm(); detail != "" {
+		alarm(status.AlarmCarried, "%s", detail)
+	}
 	if !g.HasMajority {
 		alarm(status.AlarmNoMajority, "this replica is in touch with no majority")
 	}

@@ -49,6 +49,7 @@ type Config struct {
 	Contacts interface {
 		Alarm(p *contacts.Plan, now entry.Time) string
 	}
+	Carried  interface{ Alarm() string }
 	Restores interface {
 		Alarm(*ledger.Summary) (_ status.Alarm, raised bool)
 	}

@@ -30,10 +30,11 @@ const (
 	AlarmCurrency     AlarmKind = "currency"
 	AlarmHistory      AlarmKind = "history"
 	AlarmBuildings    AlarmKind = "buildings"
+	AlarmCarried      AlarmKind = "carried"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings, AlarmHistory}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings, AlarmHistory, AlarmCarried}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -1199,7 +1199,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
