@@ -67,6 +67,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 ## Restores, outposts and secret keys
 
 - [restore](restore.md): How outposts agree where a lost stream ends.
+- [carried-history](carried-history.md): A newcomer takes the history from a disk, once its links have confirmed the chains.
 - [last-resort](last-resort.md): A restored outpost can't serve before it has the backlog, or its final history could shrink.
 - [closing-model](closing-model.md): A model check of that agreement.
 - [rewinding](rewinding.md): Rewinding streams, the history and keys, so that any backup can be restored.

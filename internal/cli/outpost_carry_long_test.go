@@ -16,7 +16,8 @@ import (
 func TestANewcomerTakesTheHistoryFromABackup(t *testing.T) {
 	o := newOperator(t)
 	o.write("accounts.csv", "account,name,balance\nearth-1:1,Depot,1000000000.00\nearth-1:2,Shop,0\n")
-	o.run("up --outposts 1 --replicas 1 --accounts accounts.csv --detach", 0, "")
+	o.write("network.toml", "[[outpost]]\nname = \"earth-1\"\nreplicas = 1\n")
+	o.run(upSmall+" --detach", 0, "")
 	o.run("backup create young --replica earth-1/1", 0, "")
 	c, err := o.lab().Client(0)
 	o.check(err)

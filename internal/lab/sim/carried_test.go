@@ -74,6 +74,7 @@ func (w *World) carryToAll(from *vault.Vault, home entry.Outpost) {
 // startNewcomer gives the time at which Third began to join.
 func (w *World) startNewcomer() entry.Time {
 	w.Must(w.seat(Near, Third))
+	w.count[Near]++ // for the join
 	w.Restart(Third)
 	return w.missionTime()
 }
@@ -145,6 +146,20 @@ func TestAnotherHistoryOnACarriedDiskIsNeverTakenIn(t *testing.T) {
 	w.carryToAll(w.OpenVault(Near), Third)
 	w.awaitHistory(Third, began)
 	w.Require(len(w.Leader(Third).Own().Alarms) == 0, "the alarms are %v", w.Leader(Third).Own().Alarms)
+}
+
+func TestADamagedCopyIsCarriedAgain(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w := oldWorld(t, "")
+	w.carryToAll(w.OpenVault(Near), Third)
+	for _, m := range w.Outposts[Third] {
+		w.Must(m.disk.Remove(path.Join(carriedDir, "stream-00-000000")))
+	}
+	began := w.startNewcomer()
+	w.Await(time.Minute, "the alarm", func() bool { return w.Leader(Third) != nil && w.Leader(Third).alarmSays("carry another") })
+	w.carryToAll(w.OpenVault(Near), Third)
+	w.awaitHistory(Third, began)
 }
 
 func TestAnOutpostThatIsRestoredFromItsPeersTakesACarriedDiskToo(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,6 +42,8 @@ type contents struct {
 	ends     []status.Chain
 	streams  int
 	manifest []byte
+	// written tells a copy from an earlier one of the same history, which may have been damaged.
+	written time.Time
 }
 
 func (c *contents) append(dst []byte) []byte {
@@ -48,12 +51,17 @@ func (c *contents) append(dst []byte) []byte {
 }
 
 func readContents(files vfs.FS, dir string) (*contents, error) {
-	data, err := disk.ReadFile(files, files.PathJoin(dir, contentsName), contentsVersion)
+	name := files.PathJoin(dir, contentsName)
+	info, err := files.Stat(name)
+	if err != nil {
+		return nil, err
+	}
+	data, err := disk.ReadFile(files, name, contentsVersion)
 	if err != nil {
 		return nil, err
 	}
 	r := wire.Reader{Rest: data}
-	c := &contents{ends: status.ReadChains(&r), streams: int(r.Below(entry.MaxOutposts + 1)), manifest: r.Bytes()}
+	c := &contents{ends: status.ReadChains(&r), streams: int(r.Below(entry.MaxOutposts + 1)), manifest: r.Bytes(), written: info.ModTime()}
 	return c, r.Close()
 }
 

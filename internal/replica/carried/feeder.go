@@ -88,7 +88,7 @@ func (f *Feeder) look() {
 	case !slices.ContainsFunc(found.ends, func(end status.Chain) bool { return heldOf(s, end) < end.Count }):
 		f.follow(nil, remove(f.FS, f.Dir))
 		f.Log.Info("this replica has all of the carried history, and has deleted the copy")
-	case f.copy == nil || !slices.Equal(f.copy.ends, found.ends): // only the loop changes f.copy
+	case f.copy == nil || !slices.Equal(f.copy.ends, found.ends) || !f.copy.written.Equal(found.written): // only the loop changes f.copy
 		f.follow(found, nil)
 	default:
 		f.rewindIfStalled(s)
