@@ -29,8 +29,8 @@ type auditor struct {
 	carrying  interface {
 		hear(entry.Outpost, *status.Peer, *ledger.Summary)
 	}
-	control   committer
-	reads     readChecker
+	control committer
+	reads   readChecker
 
 	// claims is by outpost, and is used only on loop.
 	claims []claim

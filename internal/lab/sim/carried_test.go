@@ -64,8 +64,8 @@ func (w *World) carry(from *vault.Vault, to *Machine) (entries uint64, _ error) 
 	})
 }
 
-func (w *World) carryToAll(from *vault.Vault, home entry.Outpost) {
-	for _, m := range w.Outposts[home] {
+func (w *World) carryToNewcomer(from *vault.Vault) {
+	for _, m := range w.Outposts[Third] {
 		_, err := w.carry(from, m)
 		w.Must(err)
 	}
@@ -79,13 +79,13 @@ func (w *World) startNewcomer() entry.Time {
 	return w.missionTime()
 }
 
-// awaitHistory requires an outpost to serve in a third of the time that its link would need, and its copies to go.
-func (w *World) awaitHistory(home entry.Outpost, began entry.Time) {
+// awaitHistory requires the newcomer to serve in a third of the time that its link would need, and its copies to go.
+func (w *World) awaitHistory(began entry.Time) {
 	w.t.Helper()
 	w.Await(w.Net.Wall(linkNeeds/3-w.missionTime().Sub(began)), "the carried history", func() bool {
-		return w.Leader(home) != nil && w.Leader(home).Replica.Summary().Serves() && w.heldAt(home, Near) >= carriedEntries
+		return w.Leader(Third) != nil && w.Leader(Third).Replica.Summary().Serves() && w.heldAt(Third, Near) >= carriedEntries
 	})
-	for _, m := range w.Outposts[home] {
+	for _, m := range w.Outposts[Third] {
 		w.Await(10*time.Second, "the copy to be deleted", func() bool {
 			_, err := m.disk.Stat(carriedDir)
 			return err != nil
@@ -99,7 +99,7 @@ func TestANewcomerTakesTheHistoryFromACarriedDisk(t *testing.T) {
 	t.Parallel()
 	for name, join := range map[string]func(w *World) (began entry.Time){
 		"before it starts": func(w *World) entry.Time {
-			w.carryToAll(w.OpenVault(Near), Third)
+			w.carryToNewcomer(w.OpenVault(Near))
 			names, err := w.Outposts[Third][0].disk.List(carriedDir)
 			w.Require(err == nil && !strings.Contains(fmt.Sprint(names), "keys"), "the copy has %v, %v", names, err)
 			return w.startNewcomer()
@@ -107,12 +107,12 @@ func TestANewcomerTakesTheHistoryFromACarriedDisk(t *testing.T) {
 		"while it runs": func(w *World) entry.Time {
 			began := w.startNewcomer()
 			w.pass(2 * time.Minute)
-			w.carryToAll(w.OpenVault(Near), Third)
+			w.carryToNewcomer(w.OpenVault(Near))
 			return began
 		},
 		"through a power cut at its leader": func(w *World) entry.Time {
 			w.Options.StepLimit = block.Size
-			w.carryToAll(w.OpenVault(Near), Third)
+			w.carryToNewcomer(w.OpenVault(Near))
 			began := w.startNewcomer()
 			w.Await(time.Minute, "a part", func() bool { return w.Leader(Third) != nil && w.heldAt(Third, Near) >= block.Size })
 			leader := w.Leader(Third)
@@ -126,7 +126,7 @@ func TestANewcomerTakesTheHistoryFromACarriedDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := oldWorld(t, "")
-			w.awaitHistory(Third, join(w))
+			w.awaitHistory(join(w))
 		})
 	}
 }
@@ -136,15 +136,15 @@ func TestAnotherHistoryOnACarriedDiskIsNeverTakenIn(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	w, other := oldWorld(t, ""), oldWorld(t, "other")
-	w.carryToAll(other.OpenVault(Near), Third)
+	w.carryToNewcomer(other.OpenVault(Near))
 	w.startNewcomer()
 	w.Await(time.Minute, "the alarm", func() bool { return w.Leader(Third) != nil && w.Leader(Third).alarmSays("are not those that") })
 	w.pass(2 * time.Minute)
 	w.Require(w.heldAt(Third, Near)+w.heldAt(Third, Far) < block.Size, "the newcomer holds more than its link has brought")
 
 	began := w.missionTime()
-	w.carryToAll(w.OpenVault(Near), Third)
-	w.awaitHistory(Third, began)
+	w.carryToNewcomer(w.OpenVault(Near))
+	w.awaitHistory(began)
 	w.Require(len(w.Leader(Third).Own().Alarms) == 0, "the alarms are %v", w.Leader(Third).Own().Alarms)
 }
 
@@ -152,26 +152,26 @@ func TestADamagedCopyIsCarriedAgain(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	w := oldWorld(t, "")
-	w.carryToAll(w.OpenVault(Near), Third)
+	w.carryToNewcomer(w.OpenVault(Near))
 	for _, m := range w.Outposts[Third] {
 		w.Must(m.disk.Remove(path.Join(carriedDir, "stream-00-000000")))
 	}
 	began := w.startNewcomer()
 	w.Await(time.Minute, "the alarm", func() bool { return w.Leader(Third) != nil && w.Leader(Third).alarmSays("carry another") })
-	w.carryToAll(w.OpenVault(Near), Third)
-	w.awaitHistory(Third, began)
+	w.carryToNewcomer(w.OpenVault(Near))
+	w.awaitHistory(began)
 }
 
 func TestAnOutpostThatIsRestoredFromItsPeersTakesACarriedDiskToo(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	w := oldWorld(t, "")
-	w.carryToAll(w.OpenVault(Near), Third)
-	w.awaitHistory(Third, w.startNewcomer())
+	w.carryToNewcomer(w.OpenVault(Near))
+	w.awaitHistory(w.startNewcomer())
 	w.destroy(Third)
 	w.restore(Third, nil, ledger.Restore{})
 	began := w.missionTime()
 	w.Sim.Run(2 * time.Second)
-	w.carryToAll(w.OpenVault(Near), Third)
-	w.awaitHistory(Third, began)
+	w.carryToNewcomer(w.OpenVault(Near))
+	w.awaitHistory(began)
 }
