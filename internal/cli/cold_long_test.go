@@ -37,13 +37,13 @@ delay = "20s"
 rate = "2 Mbit/s"
 `
 
-// agedMars has a long history at Mars. It gives some early batches, and the ids that they were answered with.
-func agedMars(t *testing.T) (o *operator, early [][]*api.Payment, ids [][]string) {
-	const accounts = 1000
-	o = newOperator(t)
+const coldAccounts = 1000
+
+func newAgeingMars(t *testing.T) *operator {
+	o := newOperator(t)
 	o.write("network.toml", earthAndMars)
 	sheet := "account,name,balance\nearth:1,Depot,0\n"
-	for n := range accounts {
+	for n := range coldAccounts {
 		sheet += fmt.Sprintf("mars:%d,Holder %[1]d,10000000.00\n", n+1)
 	}
 	o.write("accounts.csv", sheet)
@@ -58,7 +58,13 @@ func agedMars(t *testing.T) (o *operator, early [][]*api.Payment, ids [][]string
 			}
 		}
 	})
-	names := make([]string, accounts)
+	return o
+}
+
+// age pays at Mars. It gives some rows of each of the first eight millions, and the ids that they were answered with.
+func (o *operator) age(count int64) (early [][]*api.Payment, ids [][]string) {
+	const accounts = coldAccounts
+	t, names := o.t, make([]string, accounts)
 	for i := range names {
 		names[i] = fmt.Sprint("mars:", i+1)
 	}
@@ -75,7 +81,7 @@ func agedMars(t *testing.T) (o *operator, early [][]*api.Payment, ids [][]string
 	for range 4 {
 		c := o.mars()
 		paying.Go(func() {
-			for n := sent.Add(api.MaxBatch); n <= coldPayments && !t.Failed(); n = sent.Add(api.MaxBatch) {
+			for n := sent.Add(api.MaxBatch); n <= count && !t.Failed(); n = sent.Add(api.MaxBatch) {
 				payments := batch(api.MaxBatch)
 				answer, err := c.PayBatch(t.Context(), &api.PayBatchRequest{Payments: payments})
 				if err != nil {
@@ -92,7 +98,7 @@ func agedMars(t *testing.T) (o *operator, early [][]*api.Payment, ids [][]string
 		})
 	}
 	paying.Wait()
-	return o, early, ids
+	return early, ids
 }
 
 func (o *operator) lacking(r lab.Replica) int64 {
@@ -109,7 +115,8 @@ func (o *operator) awaitWholeHistory() {
 }
 
 func TestReplicasAreWipedInARowAndRestoredUnderLoad(t *testing.T) {
-	o, early, ids := agedMars(t)
+	o := newAgeingMars(t)
+	early, ids := o.age(coldPayments)
 	replays := func() {
 		for i := range early {
 			o.mustReplay(early[i], ids[i])
@@ -130,6 +137,14 @@ func TestReplicasAreWipedInARowAndRestoredUnderLoad(t *testing.T) {
 	replays()
 	stop()
 
+	// A restore reads what is new in the vault's last snapshot, so the cold table must be in the one before.
+	snapshots := func() string {
+		names, _ := filepath.Glob(o.path(".meridian/mars-vault/*/snapshots/*"))
+		return names[len(names)-1]
+	}
+	had := snapshots()
+	o.age(coldPayments / 7)
+	labtest.Await(t, "another snapshot in the vault", func() bool { return snapshots() != had })
 	labtest.Await(t, "the vault to catch up", func() bool {
 		return !strings.Contains(string(o.run("account freeze mars:1000 --timeout 2m", 0, "")), "vault")
 	})

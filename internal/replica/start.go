@@ -99,6 +99,7 @@ func Start(c Config) (*Replica, error) {
 	}
 	r.vault.gossip = r.gossip
 	r.vault.connect(&c, chores, *r.controller, func() { apply.Post(machine.updateSending) })
+	r.vault.fs = files
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: len(c.Network.Outposts[c.Home].Replicas), Listed: c.listed,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica, Spare: func() int64 { return r.space.spareAt(c.Slot) },

@@ -51,7 +51,7 @@ type vaulting struct {
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
 func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onChange func()) {
 	control.vault = unguarded{}
-	v.control, v.fs, v.dir, v.onChange = &control, c.FS, c.Dir, onChange
+	v.control, v.dir, v.onChange = &control, c.Dir, onChange
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
 	if c.Vault != nil {

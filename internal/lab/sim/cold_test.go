@@ -326,6 +326,8 @@ func TestARestoredOutpostServesWhileItsReplicasReadTheVault(t *testing.T) {
 	w := restoredFromVault(t, 7)
 	stops, before := w.coldStops, w.Vaults[Far].Objects("files")
 	t.Logf("the closing stopped replicas %d times", stops)
+	w.Await(10*time.Second, "a snapshot of the new lineage", func() bool { s := w.farShipping(); return s.Whole() })
+	w.AwaitVault(Far)
 	c := w.attempt(one(w.oldRow(0)))
 	w.Require(c.lastErr == nil && c.Answers[0].Replayed, "an old retry got %+v, %v", c.Answers, c.lastErr)
 
@@ -335,7 +337,7 @@ func TestARestoredOutpostServesWhileItsReplicasReadTheVault(t *testing.T) {
 	w.batches = append(w.batches, w.age(Far, 10)...)
 	w.SpoilVault(Far, VaultWell)
 
-	// One replica that has everything sends snapshots, and the others still read the first.
+	// Later snapshots are sent while two replicas still read the first.
 	w.Options.Group.FillRate = 0
 	leader, _, _ := w.Roles(Far)
 	leader.Kill()

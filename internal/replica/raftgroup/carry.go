@@ -57,6 +57,7 @@ type HeldFile struct {
 
 // HoldSnapshot opens the newest snapshot in dir. If a running replica replaces it meanwhile, the
 // error wraps disk.ErrCorrupt or os.ErrNotExist, and another try will do.
+// If the replica lacks cold files, fs must be its disk.Partial, and reads of those may fail.
 func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 	f, h := folder{fs, dir}, new(HeldSnapshot)
 	defer func() {
@@ -73,7 +74,8 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files); len(lacked) > 0 {
+	_, guarded := fs.(disk.Partial)
+	if lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files); len(lacked) > 0 && !guarded {
 		return nil, fmt.Errorf("%w: this replica is still fetching the history; use another, or wait until `meridian status` no longer says so", disk.ErrCold)
 	}
 	rested := &disk.Handles{FS: fs, Most: 1}

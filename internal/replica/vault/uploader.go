@@ -1,10 +1,13 @@
 package vault
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/base/disk"
 )
 
 // uploader sends this replica's snapshots while the replicated state asks it to. At every replica
@@ -62,13 +65,18 @@ func (u *uploader) step() {
 			u.mended()
 		}
 	}
-	if err != nil {
+	// An upload needs few cold bytes, if any, since the vault has most. Those have been sent for, and another replica is asked if they don't come.
+	waits := errors.Is(err, disk.ErrCold)
+	switch {
+	case waits:
+		u.rest(shipEvery / 5)
+	case err != nil:
 		u.drop()
 		u.fail(err)
-	} else {
+	default:
 		u.rest(pause)
 	}
-	u.setBusy(u.current != nil)
+	u.setBusy(u.current != nil && !waits)
 }
 
 func (u *uploader) setBusy(busy bool) {
