@@ -173,7 +173,6 @@ func TestReplicasAreWipedInARowAndRestoredUnderLoad(t *testing.T) {
 	o.check(os.CopyFS(extents[0], os.DirFS(o.path("away"))))
 	replays()
 	o.awaitWholeHistory()
-	o.awaitFinal("")
 	o.requireAgreement()
 	o.run("verify", 0, "")
 	for _, r := range o.lab().ReplicasAt(mars) {

@@ -415,3 +415,19 @@ func TestColdFiles(t *testing.T) {
 		})
 	})
 }
+
+// TestRandomRestoresWithColdFiles destroys outposts whose replicas may still be reading from the vault that they were last restored from.
+func TestRandomRestoresWithColdFiles(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	eachTenthSeed(t, func(t *testing.T, v Variant) {
+		v.Shops = v.Seed%2 == 0
+		s, stop := beginLosses(t, v, (*World).AddVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
+		s.vaultsAlone = true
+		for range 20 {
+			s.Submit(s.Bulk(s.anyOutpost(), 1000))
+			s.Sim.Run(200 * ms)
+		}
+		t.Logf("%+v, and %d stops for cold data", s.run(stop, nil), s.coldStops)
+	})
+}

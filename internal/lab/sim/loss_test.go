@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -344,7 +346,7 @@ func (s *lossStorm) copyOut(m *Machine, salvage bool) *backup {
 	var index uint64
 	var err error
 	if b.disk, index, err = m.backUp(export); err != nil {
-		s.Require(s.ledgers[m] == nil || !m.votes(), "%v can't be backed up: %v", m, err)
+		s.Require(s.ledgers[m] == nil || !m.votes() || errors.Is(err, disk.ErrCold) && m.standing().Lacking > 0, "%v can't be backed up: %v", m, err)
 		return nil
 	}
 	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {

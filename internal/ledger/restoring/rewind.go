@@ -171,11 +171,15 @@ func (rc *Restorer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, e
 	if x.kept = rc.Streams.View.Count(s); keep >= x.kept {
 		return x, nil
 	}
-	openings, err := rc.Streams.View.CountAt(s, entry.OpeningsEnd(rc.Genesis))
+	// The opening balances are always kept. They are counted only if need be, since their segment may be cold (R28).
+	dropped, _, err := rc.Streams.View.Get(s, keep+1)
+	if end := entry.OpeningsEnd(rc.Genesis); err == nil && dropped.Stamp <= end {
+		keep, err = rc.Streams.View.CountAt(s, end)
+	}
 	if err != nil {
 		return x, err
 	}
-	x.kept, x.Frozen = max(keep, openings), map[entry.Account]bool{}
+	x.kept, x.Frozen = keep, map[entry.Account]bool{}
 	var sums history.Flows
 	x.cash = banking.Sums{}
 	err = rc.Streams.View.Scan(s, entry.Range{First: x.kept + 1, Last: rc.Streams.View.Count(s)}, func(entries []entry.Entry) {
