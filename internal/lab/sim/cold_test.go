@@ -36,8 +36,8 @@ func coldWorld(t *testing.T, seed uint64, vaults bool, rate int64, adjust ...fun
 		f(&w.Options)
 	}
 	w.begin().Watch()
-	for range 3 { // a segment is cold only in a snapshot that finds it final
-		w.batches = append(w.batches, w.age(Far, 10)...)
+	for _, batches := range []int{15, 10, 8} { // a segment is cold only in a snapshot that finds it final everywhere
+		w.batches = append(w.batches, w.age(Far, batches)...)
 	}
 	w.Converge()
 	for _, kind := range []string{"keys/", "streams/"} {

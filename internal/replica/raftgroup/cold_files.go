@@ -28,6 +28,8 @@ const (
 	extentsAroundAMiss, missPatience = 63, 30 * time.Second
 	// missPause is the time between restarts while no other copy answers.
 	missPause = time.Second
+	// fillAfter is how long a replica that doesn't serve yet puts off what no read has asked for.
+	fillAfter = 10 * time.Second
 	// A peer that says that it has no such file may only be behind, so it is believed after goneAfter.
 	// A replica that can't even stay open for a fetch gives up its id after strandedAfter.
 	goneAfter, strandedAfter = 2 * time.Second, 20 * time.Second
@@ -37,7 +39,8 @@ const (
 type coldFiles struct {
 	g *Group
 	*cold.Filler
-	lineage uint64
+	lineage   uint64
+	startedAt time.Duration
 	// asking counts the questions to the vault that are out. inVault is Holders.Vault, and any goroutine may read it.
 	asking  int
 	inVault atomic.Bool
@@ -52,7 +55,7 @@ func newColdFiles(g *Group) *coldFiles {
 	}
 	files.Filler = cold.NewFiller(cold.Config{
 		FS: c.Cold, Loop: g.filesLoop, Now: c.Runtime.Now, Donors: files.donors, Rate: c.Options.FillRate,
-		HasRoom:  func() bool { return c.Spare == nil || g.space(c.Slot) == SpaceEnough },
+		MayFill:  files.mayFill,
 		OnDenied: func(d time.Duration) { g.post(func() { files.onDenied(d) }) },
 		OnWhole:  func() { g.log.Info("this replica now has all of the history") },
 		OnError:  func(err error) { g.post(func() { g.fail(fmt.Errorf("store old data: %w", err)) }) },
@@ -70,6 +73,19 @@ func (g *Group) Missed(err error) {
 	if r := g.serving.Load(); r != nil {
 		r.report(err)
 	}
+}
+
+// start is called as a folder is opened.
+func (c *coldFiles) start(lineage uint64, dir string, files []transfer.File) error {
+	c.lineage, c.startedAt = lineage, c.Now()
+	return c.Start(dir, files)
+}
+
+// mayFill leaves the disk's last room to the log. It also leaves the machine to the replay of the log, until the replica serves.
+func (c *coldFiles) mayFill() bool {
+	g := c.g
+	s := g.status.Load()
+	return g.space(g.config.Slot) == SpaceEnough && (s.HasMajority && s.Role != RoleLearner || c.Now() > c.startedAt+fillAfter)
 }
 
 // donors lists the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.

@@ -38,8 +38,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		err = g.folder.tidy(stored.generation)
 	}
 	if err == nil {
-		g.cold.lineage = id.lineage
-		err = g.cold.Start(g.folder.state(stored.generation), stored.files)
+		err = g.cold.start(id.lineage, g.folder.state(stored.generation), stored.files)
 	}
 	if err == nil {
 		err = log.Continue(stored.point)

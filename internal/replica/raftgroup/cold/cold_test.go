@@ -28,7 +28,7 @@ type rig struct {
 	// spoil sees what the donor is about to give. asked counts its answers' bytes.
 	spoil   func(transfer.Part, []byte) []byte
 	asked   int
-	hasRoom bool
+	mayFill bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -70,7 +70,7 @@ func (r *rig) start() {
 	}}
 	r.fs = Over(r.disk)
 	r.filler = NewFiller(Config{
-		FS: r.fs, Loop: l, Now: process.Now, Donors: func() []Donor { return []Donor{donor} }, HasRoom: func() bool { return r.hasRoom },
+		FS: r.fs, Loop: l, Now: process.Now, Donors: func() []Donor { return []Donor{donor} }, MayFill: func() bool { return r.mayFill },
 		OnDenied: func(time.Duration) {}, OnWhole: func() {}, OnError: r.must,
 	})
 	r.must(r.filler.Start("/state", r.files))
@@ -102,13 +102,13 @@ func TestAReadFailsAtOnceAndHasItsExtentsFetched(t *testing.T) {
 	r.filler.Await(miss, 0, time.Second, func(ok bool) { fetched = ok })
 	r.sim.Run(time.Minute)
 	if r.must(r.read("keys/old", 900, fileBytes)); !fetched || r.asked != 150 {
-		t.Errorf("with no room for more, it fetched %d bytes, and said %v", r.asked, fetched)
+		t.Errorf("with only reads to serve, it fetched %d bytes, and said %v", r.asked, fetched)
 	}
 }
 
 func TestAnExtentThatNoDonorHasHoldsUpNoOther(t *testing.T) {
 	r := newRig(t)
-	r.hasRoom = true
+	r.mayFill = true
 	r.spoil = func(p transfer.Part, data []byte) []byte {
 		if p.Name == "keys/new" && p.Offset == 230 {
 			data[0] ^= 1
@@ -131,7 +131,7 @@ func TestAPowerCutNeverLeavesAHoleThatCanBeRead(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for cut := time.Duration(0); cut < 50*time.Millisecond; cut += time.Millisecond {
 		r := newRig(t)
-		r.hasRoom = true
+		r.mayFill = true
 		r.sim.Run(cut)
 		r.filler.Stop()
 		r.disk = r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng})
@@ -155,7 +155,7 @@ func TestAPowerCutNeverLeavesAHoleThatCanBeRead(t *testing.T) {
 
 func TestADeletedFileIsNotMadeAgain(t *testing.T) {
 	r := newRig(t)
-	r.hasRoom = true
+	r.mayFill = true
 	r.sim.Run(3 * time.Millisecond)
 	r.must(r.fs.Remove("/state/keys/new"))
 	r.sim.Run(time.Second)

@@ -33,8 +33,8 @@ type Config struct {
 	Donors func() []Donor
 	// Rate, if set, caps the bytes a second that no read is waiting for.
 	Rate int64
-	// HasRoom reports whether the disk can take such bytes.
-	HasRoom func() bool
+	// MayFill reports whether now is a time for such bytes.
+	MayFill func() bool
 	// OnDenied is told how long an extent has been wanted in vain, each time that a Whole donor says that it has no such bytes.
 	OnDenied func(time.Duration)
 	// OnWhole is called once nothing is lacked any more.
@@ -202,7 +202,7 @@ func (f *Filler) work() {
 			f.wake(rest)
 			return
 		}
-		s, ok := spot{}, f.HasRoom()
+		s, ok := spot{}, f.MayFill()
 		if ok {
 			s, ok = f.pick()
 		}
