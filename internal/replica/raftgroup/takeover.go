@@ -93,7 +93,7 @@ func (t *takingOver) advance() {
 	v := takeover.View{
 		Now: g.config.Runtime.Now(), Members: g.seats().All(), HasMajority: g.hasMajority(), HasVault: g.config.AmendVault != nil,
 		Own:         takeover.Report{Current: g.trust.Current() && r.node != nil, ID: r.identity.id, Placement: g.trust.Own(), Raft: r.state, Last: r.log.Last()},
-		Memberships: func(index uint64) ([]takeover.Membership, error) { return memberships(r, index) }, Leap: g.trust.LeapFrom,
+		Memberships: r.memberships, Leap: g.trust.LeapFrom,
 	}
 	if t.Record().Phase == takeover.Stored && t.pair == nil {
 		// A disk that didn't know the takeover's entry to be committed would count the old group after a restart.
@@ -211,10 +211,18 @@ func (t *takingOver) estranges(from network.Slot, h *hello) bool {
 	return true
 }
 
-// memberships lists those of a replica's log, from the one in force at an index.
-func memberships(r *replica, index uint64) (all []takeover.Membership, _ error) {
-	latest := r.loggedMembers()
-	all = append(all, latest.membership())
+// memberships is takeover.View's.
+func (r *replica) memberships(index uint64) (all []takeover.Membership, _ error) {
+	logged, err := r.membersFrom(index)
+	for _, ms := range logged {
+		all = append(all, ms.membership())
+	}
+	return all, err
+}
+
+// membersFrom lists the members of the whole log, from those in force at an index.
+func (r *replica) membersFrom(index uint64) ([]members, error) {
+	all := []members{r.loggedMembers()}
 	for next := r.dispatched.Index + 1; next <= r.log.Last().Index; {
 		entries, err := r.log.Entries(next, r.log.Last().Index+1, maxApplyingBytes)
 		if err != nil {
@@ -224,13 +232,14 @@ func memberships(r *replica, index uint64) (all []takeover.Membership, _ error) 
 			if e.GetType() != pb.EntryConfChange {
 				continue
 			}
-			if latest, err = membersIn(e); err != nil {
+			ms, err := membersIn(e)
+			if err != nil {
 				return nil, err
 			}
 			if e.GetIndex() <= index {
 				all = nil
 			}
-			all = append(all, latest.membership())
+			all = append(all, ms)
 		}
 		next += uint64(len(entries))
 	}
@@ -258,16 +267,11 @@ func (r *replica) steady() network.SlotSet {
 	if r.dispatched.Index < r.state.Commit { // it would read much of the log
 		return 0
 	}
-	all, err := memberships(r, r.log.Last().Index)
-	if err != nil || all[0].Voters != all[0].Before {
+	all, err := r.membersFrom(r.log.Last().Index)
+	if err != nil || all[0].seats().Changing != 0 || all[0].voters() != all[0].counted().Count() {
 		return 0
 	}
-	for slot, id := range network.Slotted(all[0].IDs[:]) {
-		if id != 0 && !all[0].Voters.Has(slot) {
-			return 0
-		}
-	}
-	return all[0].Voters
+	return all[0].counted()
 }
 
 // halves is what disktrust needs to know of buildings.

@@ -31,6 +31,7 @@ func TestThreeOfFourComeBackFromAPowerCut(t *testing.T) {
 			h.sim.Run(disktrust.FourthPatience - time.Second)
 			h.require(h.leader() == nil, "the fourth replica was given no time")
 			h.awaitThree()
+			h.require(h.committed().Term > disktrust.LeapTerms, "they made no leap") // LEAP_THE_TERMS
 			h.start(h.b3)
 			h.awaitMembers(4)
 		})
@@ -69,6 +70,7 @@ func TestThreeOfFourWaitUnlessAllIsWell(t *testing.T) {
 				harm(h, old)
 				h.start(h.a1, h.a2, h.b4)
 				h.servesNothing(h.a1, h.a2, h.b4)
+				h.require(h.b4.is(raftgroup.RoleWaiting)(), "one of them votes")
 				h.vault.silent = false
 				h.start(h.b3)
 				h.awaitMembers(4)
@@ -111,18 +113,29 @@ func TestAForgottenAcknowledgementCommitsNothing(t *testing.T) {
 	})
 }
 
-// ONLY_AMONG_FOUR: an old disk counts a replica that has since been removed, and the two that it hears don't know that yet.
+// ONLY_AMONG_FOUR: the group may have shrunk, although none of the three has applied any change.
 func TestThreeOfFourWaitWhileTheGroupShrinks(t *testing.T) {
-	inHalves(t, func(h *halves) {
-		for _, n := range []*node{h.a1, h.b3, h.b4} {
-			n.file = networkFile{listed: 0b1101, removed: 0b0010}
-		}
-		h.await(5*time.Second, "the mark", func() bool { return h.b3.group.Status().Changing != 0 })
-		h.cutPower(h.nodes...)
-		for _, n := range h.nodes {
-			n.file = h.a2.file
-		}
-		h.start(h.a1, h.a2, h.b4)
-		h.servesNothing(h.a1, h.a2, h.b4)
-	})
+	for _, applied := range []bool{false, true} {
+		inHalves(t, func(h *halves) {
+			h.sim.Run(time.Second)
+			for _, n := range []*node{h.a1, h.b3, h.b4} {
+				n.file = networkFile{listed: 0b1101, removed: 0b0010}
+			}
+			if applied {
+				h.await(5*time.Second, "the mark", func() bool { return h.b3.group.Status().Changing != 0 })
+			} else {
+				h.drop = func(_, to *node, msg []byte) bool { return to != h.b3 && to != h.b4 && raftgroup.IsRaftMessage(msg) }
+				end := h.b3.group.Status().Extent.Longest
+				h.await(time.Second, "the mark", func() bool { return h.b4.group.Status().Extent.Longest > end })
+				h.sim.Run(10 * ms)
+			}
+			h.cutPower(h.nodes...)
+			for _, n := range h.nodes {
+				n.file, h.drop = h.a2.file, nil
+			}
+			h.start(h.a1, h.a2, h.b4)
+			h.servesNothing(h.a1, h.a2, h.b4)
+			h.require(h.a1.is(raftgroup.RoleWaiting)(), "one of them votes")
+		})
+	}
 }
