@@ -50,6 +50,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [outlines](outlines.md): A replica gives up only the data that its group has.
 - [changing-size](changing-size.md): Adding and removing replicas.
 - [takeover-model](takeover-model.md): A model of one building taking over from another, and of three replicas of four.
+- [buildings](buildings.md): The takeover and three of four as they were built, and a receiver in each building.
 - [sick-machines](sick-machines.md): A sick leader hands over.
 - [failures-at-peak](failures-at-peak.md): A leader that fails or starves in a burst.
 - [full-disk](full-disk.md): One full disk doesn't stop an outpost.

@@ -1,6 +1,6 @@
 # A model of the takeover, and of three replicas of four
 
-A model wrote this page and the Spin model in `model/takeover`. Neither protocol is built yet. This page is what to build.
+A model wrote this page and the Spin model in `model/takeover`. This page is the design as it stood before the code. [buildings.md](buildings.md) says what was built, and how the model has changed since.
 
 **The problem.** An outpost in two buildings has two replicas in each. Every majority has a replica in both, so the pair that survives a fire holds every
 acknowledged entry, but it is no majority. It should go on alone at one command. And after a power cut, three of the four should go on without waiting for the last.

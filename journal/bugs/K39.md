@@ -10,6 +10,8 @@
 Going on loses acknowledged payments in the second, and gives their ids out again. Only C or an operator can tell the two apart. The vault exposes most old copies, and a vouch asks it, but it may lack the last payments or have been out of reach.
 A counter in hardware would do, but a replica can't count on having one. No new fix was tried.
 
+Four replicas in named buildings [go on with three](../buildings.md), since any two of their majorities share two disks.
+
 **Containers.** The witness must not be copied with the disk, so it can't be kept in a volume. A container's own `/dev/shm` ends with it, and its replica then knows no more than after a reboot. Mounting the host's ends that. One such restart costs nothing while both peers are up.
 
 **Tests.** `raftgroup.TestLimitARebootedMajorityWaitsForAMachineThatStaysDown` is the first history. `TestStaleReplicaDoesNotVote` is the second.
