@@ -35,12 +35,8 @@ func stormInBuildings(t *testing.T, v Variant, layout string, extra func(*Storm,
 // TestRandomFaultsAmongAnEvenNumber runs the storm on outposts of two, four and six replicas.
 func TestRandomFaultsAmongAnEvenNumber(t *testing.T) {
 	longtest.Slow(t)
-	for _, layout := range []string{"ab", "aabb", "aabbcc"} {
-		t.Run(layout, func(t *testing.T) {
-			t.Parallel()
-			eachHundredthSeed(t, func(t *testing.T, v Variant) { stormInBuildings(t, v, layout, nil) })
-		})
-	}
+	t.Parallel()
+	eachHundredthSeed(t, func(t *testing.T, v Variant) { stormInBuildings(t, v, []string{"ab", "aabbcc", "aabb"}[v.Seed%3], nil) })
 }
 
 // TestRandomTakeovers adds buildings that are cut off or lose power, and an operator who takes over at either, or aborts. The old pair then comes back, and is rebuilt.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -75,6 +76,15 @@ func TestStormWithLongTexts(t *testing.T) {
 	}
 }
 
+// TestStormAmongAnEvenNumber is a short storm at outposts of two, four and six replicas, in buildings.
+func TestStormAmongAnEvenNumber(t *testing.T) {
+	n := network.Scaled(3, 1)
+	for i, layout := range []string{"ab", "aabb", "aabbcc"} {
+		n.Outposts[i].Replicas = network.InBuildings(strings.Split(layout, "")...)
+	}
+	newTrial(t, labtest.Start(t, lab.Options{Seed: *seed, Network: n})).weather(*rate/4, *duration/3)
+}
+
 // weather makes every fault for a while under load, and then judges the record.
 func (tr *trial) weather(rate float64, duration time.Duration) {
 	stop := tr.load(rate)
@@ -137,7 +147,8 @@ func (st *storm) victims() []string {
 // episode applies a fault to count replicas, and undoes it a little later.
 func (st *storm) episode(action, undo string, count int) func() {
 	return func() {
-		hit := st.victims()[:count]
+		hit := st.victims()
+		hit = hit[:min(count, len(hit))]
 		for _, name := range hit {
 			st.do(action, name)
 		}
@@ -150,6 +161,9 @@ func (st *storm) episode(action, undo string, count int) func() {
 
 func (st *storm) harm(action string) func() {
 	return func() {
+		if len(st.site.replicas) < 3 { // no disk is a minority
+			return
+		}
 		if st.suspect == "" {
 			st.suspect = st.victims()[0]
 		}

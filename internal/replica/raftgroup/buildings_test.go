@@ -95,6 +95,7 @@ type halves struct {
 func inHalves(t *testing.T, test func(h *halves)) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			c := splitCluster(t, seed, "aabb")
 			c.start(c.nodes...)
 			c.commit(30)

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -364,20 +367,100 @@ func TestOldCopiesDoNotUndoATakeover(t *testing.T) {
 	}
 }
 
-// RECORD_THE_START: a copy of a survivor has committed in the other building, which then burns.
+// RECORD_THE_START: a copy of a survivor has committed in the other building, which then burns. The first process was only cut off.
 func TestASurvivorWhoseCopyRanElsewhereIsRefused(t *testing.T) {
 	inHalves(t, func(h *halves) {
+		h.a1.isolate(true)
 		h.a2.isolate(true)
-		first := h.move(h.a1)
-		h.start(h.a1)
-		h.sim.Run(time.Second)
-		h.await(40*time.Second, "three of four to go on", func() bool { return !h.a1.is(raftgroup.RoleWaiting)() })
+		h.a1.pause(true)
+		twin := &node{slot: h.a1.slot, file: h.a1.file, disk: h.copyDisk(h.a1), witness: &witness.Memory{}}
+		h.nodes[0] = twin
+		h.start(twin)
+		h.sim.Run(disktrust.FourthPatience + time.Second)
 		h.commit(3)
-		h.cutPower(h.b...)
-		h.moveBack(h.a1, first)
+		h.cutPower(twin, h.b3, h.b4)
+		h.nodes[0] = h.a1
+		h.a1.pause(false)
+		h.a1.isolate(false)
 		h.a2.isolate(false)
-		h.start(h.a1)
 		h.refuses(nil, onWord, h.a...)
 		h.servesNothing(h.a...)
 	})
+}
+
+// RECHECK_THE_CLAIM: it may have forgotten an abort, of which no peer knows yet.
+func TestASurvivorThatRebootsHalfwayWaitsForAVouch(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.connect(h.a, h.b)
+		h.order(h.a2, plain, h.a...)
+		h.awaitPhase(h.a2, takeover.Left)
+		h.cutPower(h.a2)
+		h.intercept = nil
+		h.start(h.a2)
+		h.sim.Run(5 * time.Second)
+		h.refuses(takeover.ErrNotCurrent, abort, h.a2)
+		h.vouch(h.a2)
+		h.must(h.takeOver(abort, h.a2))
+		h.converge()
+	})
+}
+
+// Across a leap a replica sets a tail aside and rejoins, which one of two can't.
+func TestASurvivorGivesUpATailFromBeforeALeap(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.lead(h.a1)
+		h.a1.isolate(true)
+		h.propose(h.a1)
+		h.cutPower(h.a2)
+		h.start(h.a2)
+		h.vouch(h.a2)
+		h.commit(1)
+		h.cutPower(h.b...)
+		h.sim.Run(2 * time.Second) // until nobody leads
+		h.a1.isolate(false)
+		h.mustTakeOver(h.a...)
+	})
+}
+
+// The power fails in each write of a takeover in turn, while callers keep proposing and every command is followed by a snapshot.
+func TestATakeoverIsFinishedAfterAPowerCutInAnyWrite(t *testing.T) {
+	longtest.Slow(t)
+	for _, buildings := range []string{"ab", "aabb"} {
+		for operations, cut := 0, true; cut; operations++ {
+			c := splitCluster(t, uint64(operations), buildings)
+			c.snapshotEvery = 1
+			c.start(c.nodes...)
+			c.converge()
+			left, lost := c.nodes[:len(buildings)/2], c.nodes[len(buildings)/2:]
+			c.cutPower(lost...)
+			c.sim.Run(time.Second)
+			count := operations
+			cut, left[0].onWrite = false, func(errorfs.Op) error {
+				if count--; count >= 0 {
+					return nil
+				}
+				cut, left[0].onWrite = true, nil
+				c.cutPower(left...)
+				return errorfs.ErrInjected
+			}
+			finished := c.order(left[0], plain, left...)
+			for _, n := range left[1:] {
+				c.order(n, plain, left...)
+			}
+			for !cut && !finished.settled {
+				for _, n := range left {
+					c.propose(n)
+				}
+				c.sim.Run(2 * ms)
+			}
+			left[0].onWrite = nil
+			c.cutPower(left...)
+			c.start(left...)
+			for _, n := range left {
+				c.vouch(n)
+			}
+			c.mustTakeOver(left...)
+			c.awaitMembers(len(left))
+		}
+	}
 }

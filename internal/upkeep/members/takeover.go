@@ -131,7 +131,7 @@ func (c Takeover) vouch(ctx context.Context, person operator.Person, survivors [
 	for _, s := range survivors {
 		switch self := s.status.GetReplica(); raftgroup.Role(self.GetRole()) {
 		case raftgroup.RoleRejoining:
-			return fmt.Errorf("%s has no intact data to go on with: %s", s.name, self.GetWhy())
+			return fmt.Errorf("%s has given its data up: %s; if that is intact, restart the replica and run this again", s.name, self.GetWhy())
 		case raftgroup.RoleWaiting:
 			if err := person.Confirm(ctx, fmt.Sprintf(vouchWarning, s.name, c.DescribeDisk(self))); err != nil {
 				return err
