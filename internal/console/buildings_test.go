@@ -7,13 +7,15 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/rig"
 )
 
 func TestThePageShowsWhatTheLossOfABuildingWouldDo(t *testing.T) {
-	n := network.Scaled(1, 1)
+	n := network.Scaled(2, 1)
 	n.Outposts[0].Replicas = network.InBuildings("a", "a", "b", "b")
-	_, p := start(t, lab.Options{Network: n})
+	l, p := start(t, lab.Options{Network: n, Outposts: 2})
 	p.await("#replicas", "payments go on after a takeover")
-	p.fault("kill", "earth-1/4")
+	leader := rig.Must(l.Leader(t.Context(), network.Earth1))(t) // it serves the page
+	rig.Must(l.Fault(t.Context(), "kill", n.ReplicaName(network.Earth1, (leader.Slot+1)%4), ""))(t)
 	p.await("#replicas", "payments stop")
 }
