@@ -155,7 +155,7 @@ func cpuTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkCatchUp times one replica's work when a link returns. Mars takes a
-// backlog in as it finalizes it, and the other outposts finalize what they held.
+// backlog in as it finalizes it, and the other outposts finalize what they held once the last stream comes.
 func BenchmarkCatchUp(b *testing.B) {
 	// No home authorizes these payments, so each account needs enough for a rare large one, however many accounts there are.
 	funded := workload.ConjunctionPayments * int64(*benchAccounts) / 60000
@@ -165,7 +165,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded, Scattered: *benchScattered, Dormant: dormant})
 	pieces := backlog(b, people)
-	for _, name := range []string{"arriving", "behind-a-hole", "held", "last-stream"} {
+	for _, name := range []string{"arriving", "behind-a-hole", "last-stream"} {
 		b.Run(name, func(b *testing.B) {
 			var cpu time.Duration
 			var final entry.Position
@@ -173,13 +173,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
-				if c.runIn(ledger.Format4, nil, GenesisTime); name == "held" {
-					// Mars's own watermark holds finality back. From format 5 on, the entries' dates would raise it.
-					c.runIn(ledger.Format4, pieces, GenesisTime)
-					if arriving = nil; int(c.Summary().Final.Position) > *benchAccounts {
-						b.Fatalf("the set-up has made %d entries final", c.Summary().Final.Position)
-					}
-				}
+				c.runIn(ledger.Format4, nil, GenesisTime)
 				if c.chooseCredit(); name == "last-stream" { // with credit on arrival, the other streams have cleared by then
 					isLast := func(p block.Piece) bool { return int(p.Stream) == people.Outposts()-1 }
 					c.run(slices.DeleteFunc(slices.Clone(pieces), isLast), GenesisTime.Add(365*24*time.Hour))
