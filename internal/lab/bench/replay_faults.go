@@ -69,7 +69,7 @@ func (p *replay) heal() error {
 		cures = append(cures,
 			trace.Fault{Action: "resume", Target: name}, trace.Fault{Action: "rejoin", Target: name},
 			trace.Fault{Action: "mend-vault", Target: name}, trace.Fault{Action: "free-disk", Target: name},
-			trace.Fault{Action: "clock", Target: name, Value: "0"})
+			trace.Fault{Action: "clock", Target: name, Value: "0"}, trace.Fault{Action: "distance", Target: name, Value: "0"})
 	}
 	for _, l := range p.network.Links {
 		name := p.network.FormatLink(l.ID())

@@ -36,8 +36,8 @@ func setting(action, target string, value, usual any) episode {
 	}
 }
 
-// faults gives each outpost two sequences of episodes, one for its replicas and
-// one for its links. They overlap each other, and those of other outposts.
+// faults gives each outpost a sequence of episodes for its replicas, its links, its vault and
+// the distance between its replicas. They overlap each other, and those of other outposts.
 func (r Recipe) faults(rng *rand.Rand) (all []Fault) {
 	sequence := func(choices func() []episode) {
 		calm := func() time.Duration { return time.Duration(rng.ExpFloat64() * float64(r.FaultEvery)) }
@@ -64,6 +64,9 @@ func (r Recipe) faults(rng *rand.Rand) (all []Fault) {
 	}
 	for _, o := range r.Network.Outposts {
 		sequence(func() []episode { return vaultEpisodes(o.Name) })
+	}
+	for _, o := range r.Network.Outposts {
+		sequence(func() []episode { return []episode{setting("distance", o.Name, 1+rng.IntN(5), 0)} })
 	}
 	slices.SortStableFunc(all, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return all
