@@ -24,6 +24,7 @@
 //   - dated payments wait, and are released: ledger/dating and storage/calendar
 //   - holds end once, and refunds are added up: ledger/holding
 //   - details are saved, and their parcels made and committed: ledger/detailing and storage/detaillog
+//   - a payment is found by its reference: ledger/finding
 //   - accounts are closed, renamed and limited: ledger/managing
 //   - outposts join and leave: ledger/roster, ledger/enrolling, upkeep/sites and replica/registrar.go
 //   - credits clear on arrival: ledger/arriving

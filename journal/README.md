@@ -97,6 +97,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [dated-payments](dated-payments.md): The payee's outpost releases a dated payment by its own clock.
 - [banks](banks.md): Banks that share an outpost.
 - [details](details.md): A payment's references are saved at home, and go only to the payee's outpost.
+- [references](references.md): What users see of details: the API, sheets that pay once, and search.
 - [books](books.md): A bank's books, and one feed for all its accounts.
 - [sheets](sheets.md): Paying a sheet at most once.
 - [control-totals](control-totals.md): Control totals, other columns, names and a run's references.

@@ -3,11 +3,16 @@
 package cli_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -94,4 +99,49 @@ func TestDetailsWaitForTheUpgradeAndAnOldRunPaysOnce(t *testing.T) {
 	u.run("pay --file sheet.csv --run soil --runs-dir runs --json", 0, `"new":1`)
 	u.run("balance mars:1 --json", 0, `"available_minor":"9997550"`)
 	u.awaitOutput("statement earth:1 --find inv-1042", 0, "\n1 entries")
+}
+
+// The link takes seconds for the details, and a fraction of that for the payments.
+func TestAFeedGivesCreditsBeforeTheirDetailsAndEachDetailOnce(t *testing.T) {
+	const rows = 3000
+	o := newOperator(t)
+	o.write("network.toml", strings.Replace(twoOutposts, "2 Mbit/s", "10 kbit/s", 1))
+	o.run(upSmall+" --detach", 0, "")
+	sheet, texts := "reference,from,to,amount,end_to_end_id,remittance\n", map[string]string{}
+	for i := range rows {
+		id := fmt.Sprint("inv-", i)
+		texts[id] = rand.Text() + rand.Text() + rand.Text() + rand.Text()
+		sheet += fmt.Sprintf("%s,earth:1,mars:1,0.01,%s,%s\n", id, id, texts[id])
+	}
+	o.write("sheet.csv", sheet)
+	o.run("fault blackout mars", 0, "")
+	o.run("pay --file sheet.csv --run r --runs-dir runs --allow-duplicate", 0, "")
+
+	feed := o.command("statement mars:1 --follow --late-details --since 0 --json")
+	out, err := feed.StdoutPipe()
+	o.check(errors.Join(err, feed.Start()))
+	stop := time.AfterFunc(2*time.Minute, func() { _ = feed.Process.Kill() })
+	defer func() { stop.Reset(0); _ = feed.Wait() }()
+	o.run("fault restore mars", 0, "")
+	pending, late := map[string]bool{}, 0
+	for lines := json.NewDecoder(out); len(texts) > 0; {
+		var row struct {
+			ID, State, Details, Remittance string
+			Invoice                        string `json:"end_to_end_id"`
+		}
+		o.check(lines.Decode(&row))
+		switch want, unseen := texts[row.Invoice]; {
+		case row.Details == api.DetailsPending:
+			pending[row.ID] = true
+		case row.State == "late_details" && !pending[row.ID], unseen && row.Remittance != want:
+			t.Fatalf("the feed gave %+v", row)
+		case row.State == "late_details":
+			delete(pending, row.ID)
+			late++
+		}
+		delete(texts, row.Invoice)
+	}
+	if late == 0 {
+		t.Error("no credit came before its details")
+	}
 }

@@ -1,0 +1,86 @@
+# References, as users see them
+
+A model wrote this. [details](details.md) has the ledger's side.
+
+A pain.001 file's `inv-1041` appeared in neither bank's camt.053, so banks had to put references in memos, which every outpost needs before anything is final.
+This entry covers the API, sheets, search and the benchmarks.
+
+## The API
+
+**Details are three plain fields of `Payment`.** Dated payments had needed calls of their own, since the release before them ignored unknown fields. The sixth release refuses them, in binary as in JSON.
+A test on its real processes shows that for a payment, a dated one, a hold, a capture and a refund. So the test that kept `Payment` at seven fields went.
+
+**Search is a call of its own.** An old replica ignores an unknown field of a read, and would have answered a search with the whole statement.
+
+The Go client gathers concurrent payments into one request. During an upgrade, one caller's details had that whole request refused. The client now sends the others again by themselves.
+
+A refund doesn't inherit details, although it inherits the memo. Its payment's details may be pending at the first attempt and present at the retry, which would then get `key_reused`.
+
+Late details are opt-in in a feed. A till that counts every row would otherwise count a credit twice.
+
+## Sheets
+
+A row's *text* is its memo, or else its remittance. Reservations, the search for duplicates and the key of an atomic batch all hash that, so they are the same as the sixth release made with `RmtInf` in the memo.
+A refusal's fingerprint is compared with both forms. Otherwise the upgrade would count as an edit, and try refused rows again unasked.
+
+| Choice | Why |
+|---|---|
+| A paid row with another UETR is a replay | Banks' programs draw new ones when a file is made again |
+| A paid row with another id or text is a conflict | It is most likely next month's invoice under last month's run |
+| Duplicates ignore the id | The sixth release's payments have none, and a renamed run must still meet them |
+| A pain.001 file is refused until all outposts are upgraded | Falling back on the memo would show the text to every outpost, and drop the id silently |
+| `--ignore-column` can switch the three columns off | A sheet could have had such a heading for private notes |
+
+The old program can't match a payment whose text is in its details, except by key and by reservation. So the changelog says not to go back to it.
+
+## Search
+
+The log of details has pages of 4 KiB, which are the same on every replica. The index reuses the streams' account tables, with a hash of the reference as the account. A run's table covers 256 pages, and a segment's 64 runs.
+It is derived state: no snapshot has it, and a page that it doesn't cover is simply read. That made damage, restores and full disks one case.
+
+| Option | Result |
+|---|---|
+| The key store | 29 bytes a reference, on the payment's path, by a trial that a model made outside the repository |
+| Only the segments' tables | About 2.3 bytes a reference, calculated. Each candidate would cost 1 MiB to read, so an invoice number that a thousand payers use would take seconds. Not built |
+| Both tables, 28 bits | 11.5 bytes a payment with two references, and 17.5 s of CPU for 13 million |
+| **Both tables, 26 bits** | 9.7 bytes, and 14.0 s |
+| Both tables, 24 bits | 7.9 bytes, and 12.7 s. About four times the false candidates of 26 bits |
+
+Those CPU times are rough, from a busy machine, and include making up the references. The guess had been that hashing and sorting would cost most. It was `index.Write`, which visits every window of the hash's range for each run.
+
+On a quiet machine, 75 million payments took 1.2 to 1.3 µs each to index, and a look-up 2.2 to 2.5 ms. A month of the busiest outpost is six times that, and was not run.
+Whole searches among 8 to 20 million payments took 6 to 12 ms at the median, and 14 to 29 at the 99th percentile.
+
+A period doesn't shorten a search, since the log knows no times, and details can arrive weeks after their payment. Ten years would take about 2 s. A third level of tables, or times in each footer, would mend that.
+
+## The benchmarks
+
+`--references` draws each payment's details from its key, so a seed gives the same payments with them and without. The run keeps only a sum of hashes for each outpost, and then reads every outpost's books to compare. That reading takes longer than the load.
+It showed that a sweep searched the log of banks' keys again for every row beyond that log's end, which was 23% of a reading's CPU in a network with no bank.
+
+A full conjunction didn't fit the time that there was, so the backlog, the link and the live load were scaled down together, with four outposts of one replica.
+
+| Scale | `catchup_s` without | With references | `details_s` | |
+|---|---|---|---|---|
+| 1/100 | 10,895 | 13,064 | 21,142 | One rough run on three cores |
+| 1/40 | | 12,277 | 17,983 | The same |
+| 1/12 | 9,560, 9,691, 9,677 | 9,801, 9,888 | 14,011, 14,090 | cfb0ff15, on 32 cores |
+
+The first guess was that scaling would leave mission times alone. It doesn't, since announcements, reports and advices don't shrink with the link. So 3.9 hours at a twelfth is probably an upper bound, but it misses the target of 3.7, and the full size has not been run.
+At a twelfth the catch-up took 1.025 and 1.020 times as long as without references. The two ran side by side, and the run without ended first, so their acknowledgements (2.1 ms with references, 3.6 without) can't be compared.
+A third run with references reached its limit of 170 s while other tenants starved the host.
+
+Commit 6ec0402c is the sixth release with the same references in memos. All three of its runs at a twelfth reached their limit of 185 s, so they give no figure. MEMOS
+
+## The slowest uplink
+
+    meridian bench steady --outposts 4 --replicas 1 --batch 40 --speed 200 --duration 30s --link-rate 0.032 --references
+
+These are single rough runs on three cores, of 100 mission minutes each. The cores, and not the link, explain the excess in the last two columns.
+
+| `finality_excess_p99_s` at | 24 kbit/s | 32 | 48 |
+|---|---|---|---|
+| Without references | 55 | | |
+| With references | 2,179 | 136 | 142 |
+
+The manual's 10 kbit/s for fixed traffic is fitted to these runs. Nothing was run with 20 million accounts, whose advices may take more.
