@@ -70,7 +70,7 @@ The first guess was that scaling would leave mission times alone. It doesn't, si
 At a twelfth the catch-up took 1.025 and 1.020 times as long as without references. The two ran side by side, and the run without ended first, so their acknowledgements (2.1 ms with references, 3.6 without) can't be compared.
 A third run with references reached its limit of 170 s while other tenants starved the host.
 
-Commit 6ec0402c is the sixth release with the same references in memos. All three of its runs at a twelfth reached their limit of 185 s, so they give no figure. MEMOS
+Commit 6ec0402c is the sixth release with the same references in memos. All three of its runs at a twelfth reached their limit of 185 s, so they give no figure. One rough run at 1/100 took 89,170 s, with 40.9 bytes a payment on the link. That is 6.8 times the catch-up with details at the same scale.
 
 ## The slowest uplink
 
