@@ -28,7 +28,9 @@ type backlog struct {
 	lacking, bulk, unsent int
 	// swamped means that a group was sent all that it lacked, and got some of that, but under half. Darkness lets none through.
 	swamped bool
-	view    []*policy.Group
+	// shown and view are the groups that the policy last chose from.
+	shown []*sentGroup
+	view  []*policy.Group
 }
 
 type sentGroup struct {
@@ -42,10 +44,17 @@ type sentGroup struct {
 	unsure     bool          // the far end may have positions from next on, from an earlier lap or leader
 	dataAt     time.Duration // when any of its data shards was last sent
 	parityOnly bool          // a better link may be sending its data shards
-	head       bool          // it was among the oldest while the link was silent
+	outranked  bool          // a better link may be sending it
+	woven      bool          // its last lap wove all groups, so the far end may have much of its own parity, which is no help to a sheaf
+	aged       bool          // it has been sent since it was fresh
+	pacing     pacing        // beside a sheaf that leaves it out
 	plain      bool          // its blocks go without a model
+	sheaved    bool          // the link's sheaf covers it
 	taken      bool          // this link has sent some of it, and so will see it through
 }
+
+// ofParcels takes nil for the sheaf.
+func (g *sentGroup) ofParcels() bool { return g != nil && g.cell.Parcels }
 
 // begun reports whether the far end has any of the group, or is expected to.
 func (g *sentGroup) begun(dark policy.Outages) bool {
@@ -60,6 +69,11 @@ func (b *backlog) bytesPerEntry() float64 {
 	return cmp.Or(b.bytes/max(b.entries, 1), typical)
 }
 
+// shardsIn is an estimate.
+func (b *backlog) shardsIn(entries entry.Number) float64 {
+	return b.bytesPerEntry() * float64(entries) / float64(b.shardSize)
+}
+
 // replan begins a plan, with the labels that now end each group. It reports whether begun groups may be joined.
 //
 // Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
@@ -72,6 +86,9 @@ func (b *backlog) replan(labels []byte, dark bool) (joining bool) {
 	b.cutAt = b.policy.Restarts
 	return joining
 }
+
+// joinSoon has the next plan join groups, as if a lap had begun.
+func (b *backlog) joinSoon() { b.cutAt = -1 }
 
 // loosen takes out the groups that need not stay, so that their entries can join into larger ones.
 func (b *backlog) loosen(stays func(*sentGroup) bool) map[group.Cell]*sentGroup {
@@ -116,7 +133,7 @@ func (b *backlog) cut(track group.Track, numbers spans.Set, blocks int, loose ma
 			g = &sentGroup{cell: cell}
 		}
 		if g.layout == nil {
-			g.Lacks = min(int(b.bytesPerEntry()*float64(cell.Size()))/b.shardSize+1, group.MaxShards)
+			g.Lacks = min(int(b.shardsIn(cell.Size()))+1, group.MaxShards)
 		}
 		b.groups = append(b.groups, g)
 	}
@@ -197,12 +214,19 @@ func (b *backlog) underWay(of []spans.Set, arrives float64, dark policy.Outages)
 	return entries
 }
 
-// forPolicy is valid until the next call.
-func (b *backlog) forPolicy() []*policy.Group {
+// next has the policy choose among the groups that are not hidden. The group is nil if it chooses nothing.
+func (b *backlog) next(link *policy.Link, now time.Duration, hidden func(*sentGroup) bool) (*sentGroup, policy.Choice) {
+	clear(b.shown)
 	clear(b.view)
-	b.view = b.view[:0]
+	b.shown, b.view = b.shown[:0], b.view[:0]
 	for _, g := range b.groups {
-		b.view = append(b.view, &g.Group)
+		if hidden == nil || !hidden(g) {
+			b.shown, b.view = append(b.shown, g), append(b.view, &g.Group)
+		}
 	}
-	return b.view
+	c := b.policy.Next(b.view, link, now)
+	if c.Reason == policy.Nothing {
+		return nil, c
+	}
+	return b.shown[c.Group], c
 }

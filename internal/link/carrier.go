@@ -40,10 +40,7 @@ func (c *carrier) work(change func(*carried.Store)) {
 			c.store.Store(store)
 		}
 		change(store)
-		limit := int64(maxCarriedBytes)
-		if c.spareDisk != nil {
-			limit = min(store.Weight()+min(c.spareDisk(), limit), limit)
-		}
+		limit := min(store.Weight()+min(c.spareDisk(), maxCarriedBytes), maxCarriedBytes)
 		store.Shrink(limit, minCarriedBytes)
 		load := &parcelReport{}
 		if store.Weight() > limit-carriedMargin {

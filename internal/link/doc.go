@@ -20,6 +20,9 @@
 // copies in case they have. The repair lane (repair.go) sends them, and never gives up. Package group cuts and codes them, package
 // policy chooses which to send, and package kept stores them at the far end (keeper.go). state.go says how far a sender trusts its link.
 //
+// When no group is sure to be needed, a long link sends a sheaf, which is parity across the whole backlog (package sheaf,
+// sheaves_out.go and sheaves_in.go).
+//
 // Payments' details go only to their payees' outposts, in parcels (R26). Both lanes carry those behind the entries, and
 // relays hold them in package carried (parcels.go).
 //

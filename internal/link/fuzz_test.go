@@ -20,10 +20,11 @@ func FuzzPayload(f *testing.F) {
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
 	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
-	f.Add(keptReport{time.Second, []groupProgress{{hash: 1, lacks: 2}}}.append(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now())))
+	f.Add(keptReport{age: time.Second, groups: []groupProgress{{hash: 1, lacks: 2}}}.append(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now())))
 	report, plan := peer.leader.announcer.reports[earth2], newPlan(f, clockOrigin, shifted(twoWay(earth1, earth2, 0, 0.2), time.Duration(clockOrigin)))
 	f.Add(plan.Version().Append(append(report.appendMeasurements(report.append([]byte{tagReport}, w.now())), tagContactsVersion)))
 	f.Add(appendChunk(nil, plan, 0))
+	f.Add(keptReport{cramped: 1, sheaves: []sheafProgress{{hash: 1, parity: 2, entries: report.held}}}.appendSheaves(report.append([]byte{tagReport}, w.now())))
 	details := parcel.Parcel{Route: parcel.Route{Stream: earth2, To: earth1}, Range: entry.Range{First: 1, Last: 1 << 40}}
 	f.Add(appendParcel(parcelReport{held: routeSets{}.with(details), full: 1}.appendRecord(report.append([]byte{tagReport}, w.now())), details))
 	f.Fuzz(func(t *testing.T, payload []byte) {

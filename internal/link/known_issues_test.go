@@ -35,8 +35,9 @@ func expectMiss(t *testing.T, name string, flags ...string) {
 	}
 }
 
-func TestKnownIssueAShortOutageNearTheEndOfABacklogCostsMuch(t *testing.T) {
-	expectMiss(t, "TestFullOutage/narrow/for=2m0s/forward/before=30m0s")
+func TestAShortOutageNearTheEndOfABacklogCostsLittle(t *testing.T) {
+	t.Parallel()
+	runFull(t, "TestFullOutage/narrow/for=2m0s/forward/before=30m0s")
 }
 
 func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.T) {
@@ -47,7 +48,7 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	t.Parallel() // TestFullTrouble has the full rate, which takes ten minutes
 	o := conjunction{shrink: 1, thin: 8, loss: 0.02, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}.run(t)
 	knowntest.ExpectFailure(t, o.overFloor() <= 1.08, "it took %.2f times the floor, want at most 1.08", o.overFloor())
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.25))
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.15))
 }
 
 func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
@@ -73,12 +74,11 @@ func TestASmallBacklogIsNearItsFloorOnASlowLinkAndOnTwoLinks(t *testing.T) {
 	runFull(t, "TestFullTrouble/two-links/60-million")
 }
 
-// The senders can't know that the links are back, and are at some point of a lap. The limit is as once they do know.
-func TestKnownIssueFinalityStandsStillUntilSendersKnowOfAReturn(t *testing.T) {
+// The senders can't know that the links are back, and are at some point of a lap. News of the return takes a light time, and no sender that wastes nothing is quicker.
+func TestFinalityStandsStillOnlyUntilSendersKnowOfAReturn(t *testing.T) {
 	t.Parallel()
-	longest := longestStandstillOnTwoNarrowLinks(t, marsLight)
-	knowntest.ExpectFailure(t, longest <= standstillLimit, "no more of earth-1's entries came in order for %v, want at most %v", longest, standstillLimit)
-	atMost(t, "the longest standstill", longest, marsLight)
+	atMost(t, "the longest standstill", longestStandstillOnTwoNarrowLinks(t, marsLight), marsLight)
+	atMost(t, "the mean lag", narrowGains.lag, 39*time.Minute)
 }
 
 // onlyCeresReturns is a small conjunction after which Earth's channel with Mars stays dark.
@@ -93,12 +93,11 @@ func TestALesserChannelAloneCarriesABacklogWithoutDelay(t *testing.T) {
 	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.5)) // groups of one block need wide margins
 }
 
-// No report tells Ceres that Earth's link is dark, so it keeps to its own portion in every second lap.
-func TestKnownIssueALesserLinkAloneIsSlowToReachAMuteOutpost(t *testing.T) {
+// No report tells Ceres that Earth's link is dark, so it never stops sending a sheaf.
+func TestALesserLinkAloneReachesAMuteOutpostWithoutDelay(t *testing.T) {
 	t.Parallel()
 	c := onlyCeresReturns
 	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
 	o := c.run(t)
-	knowntest.ExpectFailure(t, o.overFloor() <= 3, "it took %.2f times the floor, want at most 3", o.overFloor())
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 7)) // 4.2 to 6.7, by where the lap stands when the link returns
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 2))
 }

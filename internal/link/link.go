@@ -28,7 +28,7 @@ type Config struct {
 	Slot      network.Slot
 	Keys      *keyring.Ring
 	Ledger    Ledger
-	// Shards of unfinished groups are kept in Dir, which holds nothing else, and relayed parcels in the folder "relayed" beside it.
+	// Shards of unfinished groups are kept in Dir, which holds nothing else, and the folders "relayed" and "sheaves" lie beside it.
 	// SpareDisk, if set, is how many more bytes they may take, or if it is negative, how many they should give up.
 	FS        vfs.FS
 	Dir       string
@@ -94,6 +94,7 @@ type Links struct {
 	source       liveSource
 	streams      Streams // as of the last call of refreshHeld
 	labels       []byte  // the records that name its incarnations
+	sheavesRead  bool
 	labelled     bool
 	withheld     []bool
 	usable       []StreamWatermark // of other streams, in those Holdings
@@ -131,7 +132,7 @@ func Start(c Config) *Links {
 	}
 	keeping := c.Runtime.NewLoop("link-keep")
 	l.started, l.keeper = l.now(), l.newKeeper(keeping)
-	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: c.SpareDisk, waiting: l.keeper.waiting, failed: func(err error) {
+	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: l.spareDisk, waiting: l.keeper.waiting, failed: func(err error) {
 		l.warn("cannot keep parcels for other outposts on disk, so their details may come late", "err", err)
 	}}
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})

@@ -12,7 +12,6 @@ import (
 var knownMisses = map[string]float64{
 	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
 	"TestFullFlap/narrow/forward/lit=60,dark=30":             1.02,
-	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s":    1.8,
 	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    1.5,
 	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 1.5,
 	"TestFullOutage/reference/for=2m0s/forward/before=30m0s": 1.8,

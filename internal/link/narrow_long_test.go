@@ -43,7 +43,8 @@ const standstillLimit = 10 * time.Minute
 // Two tests share the one run.
 var narrowGains struct {
 	sync.Once
-	at []time.Duration
+	at  []time.Duration
+	lag time.Duration
 }
 
 // longestStandstillOnTwoNarrowLinks is the longest that Mars gains none of earth-1's entries in order, from some time
@@ -65,7 +66,7 @@ func longestStandstillOnTwoNarrowLinks(t *testing.T, from time.Duration) (longes
 			}
 			each()
 		}
-		c.run(t)
+		narrowGains.lag = c.run(t).lag
 		narrowGains.at = gains
 	})
 	if len(narrowGains.at) == 0 {

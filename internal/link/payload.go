@@ -15,7 +15,7 @@ import (
 )
 
 // A payload is what a stripe carries: records that each start with one of these tags, then zeros
-// as padding. Those from tagMeasurements to tagContactsVersion, tagTally and tagParcelReport complete the report that they follow.
+// as padding. Those from tagMeasurements to tagContactsVersion, tagTally, tagParcelReport and tagSheaves complete the report that they follow.
 const (
 	tagEnd byte = iota
 	tagPiece
@@ -36,6 +36,7 @@ const (
 	tagRoster
 	tagParcel
 	tagParcelReport
+	tagSheaves
 )
 
 type payload struct {
@@ -146,6 +147,8 @@ func readPayload(data []byte, founders int, written time.Duration) (payload, err
 			p.parcels = append(p.parcels, read)
 		case tagParcelReport:
 			p.lastReport(r).parcels = readParcelReport(r)
+		case tagSheaves:
+			p.lastReport(r).kept.readSheaves(r)
 		case tagWatermark:
 			p.watermarks = append(p.watermarks, readWatermark(r, outposts))
 		case tagReport:

@@ -54,9 +54,7 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 		if p.Repeating() {
 			g.attempts.toppedUpAt = 0
 		}
-		if g.owed = min(g.owed, whole); g.Passed {
-			g.owed, g.lap = 0, 0
-		}
+		g.owed = min(g.owed, whole)
 		backlog, mostOwed = backlog+whole, max(mostOwed, g.owed/max(whole, 1))
 	}
 	later := (math.Ceil(mostOwed*lapSteps) - 1) / lapSteps

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/link/erasure"
 )
@@ -47,6 +46,7 @@ type outcome struct {
 	standstill time.Duration
 	rhythmic   bool
 	longest    time.Duration // of all standstills, from the start
+	lag        time.Duration // the mean time by which a group is in order later than at the floor
 }
 
 // catchUp begins as the link comes back from a blackout, which the sender knows at once.
@@ -121,6 +121,7 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 			o.longest, lastIn = max(o.longest, now-lastIn), now
 		}
 		o.took = now + light
+		o.lag += time.Duration((1 - float64(inOrder)/groupCount - max(uncarried, 0)/(groupCount*groupSize)) * float64(time.Second))
 	}
 	return o
 }
@@ -173,11 +174,15 @@ func TestUnforeseenOutagesCostFinalityOneRoundTrip(t *testing.T) {
 	}
 }
 
-// No sender can know of a rhythm before it has seen one, nor foresee outages that have none.
-func TestKnownIssueUnforeseenOutagesHoldUpFinality(t *testing.T) {
+// No sender can foresee outages that have no rhythm, and one that wastes nothing needs a round trip to learn of each.
+// Its top-up may then have to sit out the longest outage, and takes a weave to arrive.
+func TestUnforeseenOutagesHoldUpFinalityNoLongerThanTheyMust(t *testing.T) {
 	longtest.Slow(t)
-	const lit, dark = 30 * time.Minute, 14 * time.Minute
+	const lit, dark, irregular = 30 * time.Minute, 14 * time.Minute, 0.7
 	r := rand.New(rand.NewPCG(0, 0))
-	o := weather{flapping(lit, dark, 0.7, r), true}.catchUp(r)
-	knowntest.ExpectFailure(t, o.standstill <= lit+dark+10*time.Minute, "finality stood still for %v", o.standstill)
+	o := weather{flapping(lit, dark, irregular, r), true}.catchUp(r)
+	t.Logf("finality stood still for %v, and its mean lag was %v", o.standstill, o.lag)
+	if o.standstill > 2*light+dark*17/10+light/3 || o.lag > 38*time.Minute {
+		t.Error("that is too long")
+	}
 }
