@@ -76,6 +76,18 @@ These are rough figures: three runs each in turns, with 40 million entries in ab
 
 Behind a hole, what is still decoded twice is the first groups, which come one stream at a time. Groups that are taken in as they arrive are mostly too far apart for the cache, so half of those blocks still are.
 
+## Other cases
+
+Each of these verified, on five cores of an overloaded host, so their times say little. No replica took over 466 MiB.
+
+| `bench conjunction` | Times the floor |
+|---|---|
+| `--payments 10000000 --link-rate 0.25 --rate 10 --outposts 4 --trouble kill-receiver`, with the kill held back until 2 million entries were final. Finality at Mars went on within a wall second | 1.22 |
+| `--payments 6000000 --link-rate 0.15 --rate 15 --accounts 10000 --outposts 4 --trouble kill-receiver`. The kill came before any intake | 1.45 |
+| `--both-links --payments 7500000 --link-rate 0.25 --rate 30 --accounts 7500 --replicas 1` | 1.35 |
+
+The last two builds also had the finer sharing of threads, below.
+
 ## What lost
 
 | Design | Result |
