@@ -42,6 +42,10 @@ Spin has not checked these:
 
 We left out each of 28 rules in turn. At first eight mutations passed the directed tests, mostly because a second rule stopped the same run. Each now fails a test of its own in `raftgroup`.
 
+After the first two mends, 2,000 random seeds of `raftgroup` passed, with 3,631 takeovers and 3,162 aborts. So did 60 seeds of the whole simulator with takeovers, and 60 on two, four and six replicas.
+
+By rough timings on a busy machine, the first answer came 0.4 s after the command at 2,000 payments a second. With a vault that hangs and `--discard vault`, the command took 2.3 s, of which 2 s is its wait for the vault.
+
 ## Receivers and the vault
 
 A sender has one bit of news about the far receiver: whether the leader hears it. Options were a list of receivers with a bit for each, or a copy to every receiver. The first changes the status on links, and the second divides a 2 Mbit/s link by three.
