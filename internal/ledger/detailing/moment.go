@@ -89,11 +89,11 @@ func (f Finder) Of(id entry.ID, e *entry.Entry) (d entry.Details, _ entry.Detail
 	default:
 		return d, entry.DetailsPending, nil
 	}
-	return find(f.Reader, source, key, e)
+	return find(f.Find, source, key, e)
 }
 
-func find(from *detaillog.Reader, source detaillog.Source, key uint64, e *entry.Entry) (entry.Details, entry.DetailsState, error) {
-	r, found, err := from.Find(source, key)
+func find(lookUp func(detaillog.Source, uint64) (detaillog.Record, bool, error), source detaillog.Source, key uint64, e *entry.Entry) (entry.Details, entry.DetailsState, error) {
+	r, found, err := lookUp(source, key)
 	if err != nil || !found || !Fits(source, &r, e) {
 		return entry.Details{}, entry.DetailsLost, err
 	}
@@ -105,9 +105,7 @@ func (s *State) OfOwn(serial uint64, e *entry.Entry) (*entry.Details, error) {
 	if !e.Extras.Detailed() {
 		return nil, nil
 	}
-	reader := s.Log.Reader()
-	defer reader.Close()
-	d, _, err := find(reader, ownSource(e.From.Home(), e.To.Home()), serial, e)
+	d, _, err := find(s.Log.FindOwn, ownSource(e.From.Home(), e.To.Home()), serial, e)
 	return d.OrNil(), err
 }
 

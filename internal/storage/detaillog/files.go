@@ -124,15 +124,17 @@ func (l *Log) Due() bool { return l.unmaintained() > 0 }
 // Behind reports whether so many have, that the loop should wait for Maintain.
 func (l *Log) Behind() bool { return l.unmaintained() > mostQueued }
 
-func (l *Log) unmaintained() int64 { return l.added.Load() - l.maintained.Load() }
+func (l *Log) unmaintained() int64 { return l.queue.records.Load() - l.maintained.Load() }
 
-// Maintain codes the records that are queued, and writes the pages that are full. Any loop may call it.
+// maintainedRecords is how many one call of Maintain codes. A loop that is ahead of the coder waits for such a call.
+const maintainedRecords = 1024
+
+// Maintain codes some of the records that are queued, and writes the pages that are full. Any loop may call it.
 func (l *Log) Maintain() (more bool, _ error) {
 	l.files.mu.Lock()
 	defer l.files.mu.Unlock()
-	added := l.added.Load()
-	b := l.lock()
-	first, pages := b.pages-int64(len(b.unwritten)), b.unwritten
+	b := l.lockAfter(maintainedRecords)
+	first, pages, coded := b.pages-int64(len(b.unwritten)), b.unwritten, l.coded
 	l.mu.Unlock()
 	for i := 0; i < len(pages) && l.files.failure == nil; i++ {
 		l.files.failure = l.files.put(first+int64(i), pages[i])
@@ -140,21 +142,22 @@ func (l *Log) Maintain() (more bool, _ error) {
 	if l.files.failure != nil {
 		return false, l.files.failure
 	}
-	l.mu.Lock()
+	l.lockAsIs()
 	defer l.mu.Unlock()
 	clear(b.unwritten[:len(pages)])
 	b.unwritten = b.unwritten[len(pages):]
-	l.maintained.Store(added)
+	l.maintained.Store(coded)
 	l.written.Add(int64(len(pages)))
-	return false, nil
+	return l.Due(), nil
 }
 
 // Checkpoint captures the full pages at some time. The result makes them durable and lists their files, beside later changes.
 func (l *Log) Checkpoint(now entry.Time) (sync func() ([]disk.File, error)) {
 	var pages, cold int64
-	l.enqueue(0, func(b *book) { pages, cold = b.pages, b.coldPages(now) })
+	l.enqueue(change{apply: func(b *book) { pages, cold = b.pages, b.coldPages(now) }})
 	return func() (files []disk.File, _ error) {
 		f := &l.files
+		l.Code()
 		if _, err := l.Maintain(); err != nil {
 			return nil, err
 		}

@@ -3,7 +3,9 @@ package detaillog
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,27 +22,28 @@ const mostQueued = 1 << 17
 
 // Log is the log. The zero value is empty, and must be opened before it is read or maintained.
 //
-// One loop adds to it, and only queues the records. Maintain codes and writes them, and a reader codes any
+// One loop adds to it, and only queues the records. Maintain codes and writes them, and a Reader codes any
 // that are left. That keeps their order, so the same calls give the same pages on every replica.
 type Log struct {
 	// hash stands for all that has been added, and last is by destination: the latest key that Add has had. They belong to the loop that adds.
-	hash uint64
-	last [entry.MaxOutposts]uint64
+	hash   uint64
+	last   [entry.MaxOutposts]uint64
+	latest uint64 // the highest of last
 	// staged has what Add has been given since the last Flush, or is nil. It belongs to that loop too.
 	staged *[]sourced
 
-	// added counts the records since the log was opened, and maintained those of them that Maintain has dealt with.
-	added, maintained atomic.Int64
+	// maintained counts the queue's records that Maintain has dealt with.
+	maintained atomic.Int64
 	// written counts the pages that are in files.
 	written atomic.Int64
 
-	// queueMu guards queue. mu comes first.
-	queueMu sync.Mutex
-	queue   []func(*book)
+	queue queue
 
-	// mu guards book.
-	mu   sync.Mutex
-	book book
+	// mu guards book and coded, which counts the records that have left the queue. Changes leave it only under mu.
+	// Whoever waits for mu holds turn, so that a coder can't take mu again and again.
+	turn, mu sync.Mutex
+	book     book
+	coded    int64
 
 	files folder
 }
@@ -52,26 +55,39 @@ type sourced struct {
 
 var stages = sync.Pool{New: func() any { return new([]sourced) }}
 
-// enqueue queues a change of so many records, after all that has been added.
-func (l *Log) enqueue(records int, change func(*book)) {
+// enqueue queues a change, after all that has been added.
+func (l *Log) enqueue(c change) {
 	l.Flush()
-	l.queueMu.Lock()
-	l.queue = append(l.queue, change)
-	l.queueMu.Unlock()
-	l.added.Add(int64(records))
+	l.queue.push(c)
+}
+
+// lockAsIs locks the book. It waits for one change to be coded, and not for the queue.
+func (l *Log) lockAsIs() *book {
+	l.turn.Lock()
+	defer l.turn.Unlock()
+	l.mu.Lock()
+	return &l.book
 }
 
 // lock locks the book, with all that has been queued so far.
-func (l *Log) lock() *book {
-	l.mu.Lock()
-	l.queueMu.Lock()
-	queue := l.queue
-	l.queue = nil
-	l.queueMu.Unlock()
-	for _, change := range queue {
-		change(&l.book)
+func (l *Log) lock() *book { return l.lockAfter(math.MaxInt) }
+
+// lockAfter locks the book, once it has all that has been queued so far or some more records.
+func (l *Log) lockAfter(records int) *book {
+	end := l.queue.end()
+	for {
+		b := l.lockAsIs()
+		c, found := l.queue.pop(end)
+		if !found {
+			return b
+		}
+		c.apply(b)
+		l.coded += int64(c.records)
+		if records -= c.records; records <= 0 {
+			return b
+		}
+		l.mu.Unlock()
 	}
-	return &l.book
 }
 
 // hashRecord extends a hash.
@@ -85,14 +101,13 @@ func hashRecord(hash uint64, source Source, r *Record) uint64 {
 	return max(hash, 1)
 }
 
-// Add appends a record of the outpost's own stream, whose keys must rise. The record's texts are kept for a moment.
+// Add appends a record of the outpost's own stream, whose keys must rise over all its sources. The record's texts are kept for a moment.
 // Readers see it after Flush. A lock for each record would stall the stores that a batch's rows overlap.
 func (l *Log) Add(source Source, r *Record) error {
-	last := &l.last[source.To]
-	if r.Key <= *last {
-		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, *last)
+	if r.Key <= l.latest {
+		return fmt.Errorf("details with the serial %d follow those with %d", r.Key, l.latest)
 	}
-	if *last = r.Key; l.staged == nil {
+	if l.last[source.To], l.latest = r.Key, r.Key; l.staged == nil {
 		l.staged = stages.Get().(*[]sourced)
 	}
 	*l.staged = append(*l.staged, sourced{source, *r})
@@ -109,14 +124,18 @@ func (l *Log) Flush() {
 	for i := range *staged {
 		l.hash = hashRecord(l.hash, (*staged)[i].source, &(*staged)[i].Record)
 	}
-	l.enqueue(len(*staged), func(b *book) {
-		for i := range *staged {
-			b.add(b.find((*staged)[i].source), 0, &(*staged)[i].Record)
-		}
+	for own := range slices.Chunk(*staged, changeRecords) {
+		l.queue.push(change{records: len(own), own: own, apply: func(b *book) {
+			for i := range own {
+				b.add(b.find(own[i].source), 0, &own[i].Record)
+			}
+		}})
+	}
+	l.queue.push(change{apply: func(*book) {
 		clear(*staged)
 		*staged = (*staged)[:0]
 		stages.Put(staged)
-	})
+	}})
 }
 
 // Run is some records of another stream, whose keys rise. A source's runs may come in any order.
@@ -139,18 +158,24 @@ func NewRun(source Source, records []Record) Run {
 func (l *Log) AddRun(run Run) {
 	l.Flush()
 	l.hash = hashRecord(l.hash, run.source, &Record{Key: run.hash})
-	l.enqueue(len(run.records), func(b *book) {
-		s := b.find(run.source)
-		shelf := s.shelfFor(run.records[0].Key)
-		for i := range run.records {
-			b.add(s, shelf, &run.records[i])
-		}
-	})
+	var s *shelved
+	var shelf int
+	for some := range slices.Chunk(run.records, changeRecords) {
+		l.queue.push(change{records: len(some), apply: func(b *book) {
+			if s == nil {
+				s = b.find(run.source)
+				shelf = s.shelfFor(some[0].Key)
+			}
+			for i := range some {
+				b.add(s, shelf, &some[i])
+			}
+		}})
+	}
 }
 
 // KeepLocal says that the apply loop may read the records that follow until some time, so their files are not cold before then.
 func (l *Log) KeepLocal(now, until entry.Time) {
-	l.enqueue(0, func(b *book) { b.keepLocal(now, until, l.files.filePages) })
+	l.enqueue(change{apply: func(b *book) { b.keepLocal(now, until, l.files.filePages) }})
 }
 
 // Hash stands for all the records. It is 0 only if there are none. Only the loop that adds may call it.
@@ -182,7 +207,7 @@ func (l *Log) Freeze() func(dst []byte) []byte {
 	for _, key := range l.last {
 		state = wire.Uint(state, key)
 	}
-	l.enqueue(0, func(b *book) { state = b.append(state) })
+	l.enqueue(change{apply: func(b *book) { state = b.append(state) }})
 	return func(dst []byte) []byte {
 		l.Code()
 		return append(dst, state...)
@@ -195,6 +220,7 @@ func (l *Log) Load(r *wire.Reader) {
 	for to := range l.last {
 		l.last[to] = r.Uint()
 	}
+	l.latest = slices.Max(l.last[:])
 	l.book.read(r)
 	l.written.Store(l.book.pages)
 }

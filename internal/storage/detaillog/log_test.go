@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,14 +22,14 @@ const testFilePages = 20
 
 var ownSource, otherSource = Source{To: 1}, Source{Stream: 1, Incarnation: 1 << 63}
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func openLog(t *testing.T, fs vfs.FS, state []byte) *Log {
+func openLog(t testing.TB, fs vfs.FS, state []byte) *Log {
 	l := new(Log)
 	if state != nil {
 		r := &wire.Reader{Rest: state}
@@ -136,6 +137,9 @@ func TestSerialsMustRise(t *testing.T) {
 	if l.Add(ownSource, new(recordOf(5))) == nil {
 		t.Error("a serial got details twice")
 	}
+	if l.Add(Source{To: 2}, new(recordOf(4))) == nil {
+		t.Error("a lower serial got details for another outpost")
+	}
 }
 
 func TestReadsAndCheckpointsRunBesideChanges(t *testing.T) {
@@ -165,6 +169,13 @@ func TestReadsAndCheckpointsRunBesideChanges(t *testing.T) {
 		}
 		return nil
 	})
+	again(func() error {
+		last := flushed.Load()
+		if got, _, err := l.FindOwn(ownSource, last); err != nil || last > 0 && got != recordOf(last) {
+			return fmt.Errorf("the own key %d gave %+v: %w", last, got, err)
+		}
+		return nil
+	})
 	saved := make(chan error, 1)
 	saved <- nil
 	for key := uint64(1); key <= 2000; key++ {
@@ -181,4 +192,59 @@ func TestReadsAndCheckpointsRunBesideChanges(t *testing.T) {
 	done.Store(true)
 	others.Wait()
 	must(t, errors.Join(<-saved, l.Close()))
+}
+
+func runOf(first uint64, count int) Run {
+	records := make([]Record, count)
+	for i := range records {
+		records[i] = recordOf(first + uint64(i))
+	}
+	return NewRun(otherSource, records)
+}
+
+// A capture reads its hold's details on the apply loop.
+func TestFindingAnOwnRecordCodesNothing(t *testing.T) {
+	l := openLog(t, vfs.NewMem(), nil)
+	fill(t, l, []int{0, 1, 2, 3, 4})
+	l.Code() // so that some full pages are not written
+	l.AddRun(runOf(1000, 2000))
+	fill(t, l, []int{5})
+	for key := uint64(602); key <= 1200; key += 2 {
+		must(t, l.Add(ownSource, new(recordOf(key))))
+	}
+	l.Flush()
+	must(t, l.Add(Source{To: 2}, new(recordOf(1202))))
+	l.Flush()
+	pages := l.book.pages
+	for key := uint64(1); key < 1210; key++ {
+		got, found, err := l.FindOwn(ownSource, key)
+		if must(t, err); found != (key%2 == 0 && key <= 1200) || found && got != recordOf(key) {
+			t.Fatalf("key %d gave %+v", key, got)
+		}
+	}
+	if l.book.pages != pages || l.Pages() == pages {
+		t.Errorf("the log had %d pages, and has %d", pages, l.book.pages)
+	}
+}
+
+// BenchmarkFindOwn times a capture's look-up while a step's parcels are being coded.
+func BenchmarkFindOwn(b *testing.B) {
+	var waits []time.Duration
+	run := runOf(1, 43_000)
+	for b.Loop() {
+		l := openLog(b, vfs.NewMem(), nil)
+		must(b, l.Add(ownSource, new(recordOf(1))))
+		l.AddRun(run)
+		var coder sync.WaitGroup
+		coder.Go(l.Code)
+		time.Sleep(time.Millisecond)
+		start := time.Now()
+		_, _, err := l.FindOwn(ownSource, 1)
+		waits = append(waits, time.Since(start))
+		must(b, err)
+		coder.Wait()
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "median-µs")
+	b.ReportMetric(float64(waits[len(waits)*9/10].Microseconds()), "p90-µs")
 }

@@ -55,12 +55,15 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) shelves(source Source) []readShelf {
-	shelves, known := r.sources[source]
-	if known {
+	if shelves, known := r.sources[source]; known {
 		return shelves
 	}
 	b := r.log.lock()
 	defer r.log.mu.Unlock()
+	return r.noteShelves(b, source)
+}
+
+func (r *Reader) noteShelves(b *book, source Source) (shelves []readShelf) {
 	if s := b.bySource[source]; s != nil {
 		for _, sh := range s.shelves {
 			shelves = append(shelves, readShelf{levels: slices.Clone(sh.levels), tail: sh.tail.AppendTo(nil), bounds: sh.bounds})
@@ -80,6 +83,21 @@ func (r *Reader) Find(source Source, key uint64) (record Record, found bool, _ e
 		return false
 	})
 	return record, found, err
+}
+
+// FindOwn is Find for a record of the outpost's own stream. It codes nothing, so the loop that adds may call it.
+func (l *Log) FindOwn(source Source, key uint64) (Record, bool, error) {
+	r := l.Reader()
+	defer r.Close()
+	b := l.lockAsIs()
+	record, queued := l.queue.findOwn(source, key)
+	if !queued {
+		r.noteShelves(b, source)
+	}
+	if l.mu.Unlock(); queued {
+		return record, true, nil
+	}
+	return r.Find(source, key)
 }
 
 // Range visits a source's records from one key to another, until visit gives false. They come in order if the source's keys rise.
@@ -163,12 +181,15 @@ func (r *Reader) Page(number int64) (*Page, error) {
 
 func (r *Reader) read(number int64) (data []byte, err error) {
 	l := r.log
-	l.mu.Lock()
-	pages, written := l.book.pages, l.book.pages-int64(len(l.book.unwritten))
-	if written <= number && number < pages {
-		data = l.book.unwritten[number-written]
+	pages := l.written.Load()
+	if number >= pages {
+		b := l.lockAsIs()
+		written := b.pages - int64(len(b.unwritten))
+		if pages = b.pages; written <= number && number < pages {
+			data = b.unwritten[number-written]
+		}
+		l.mu.Unlock()
 	}
-	l.mu.Unlock()
 	if number < 0 || number >= pages {
 		return nil, errors.New("the log of details has no such page")
 	} else if data != nil {
