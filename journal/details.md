@@ -40,7 +40,7 @@ The first version coded each record on the apply loop, and coded parcels in the 
 With texts of eight words that alone allows 750,000 payments a second, before the payment's own work.
 Now the apply loop only hashes a record and queues it. Another loop codes the queue in order, and a reader that finds records waiting codes them first, so every replica still writes the same pages.
 That also removed the copies. The coder is one thread, so such texts still bound an outpost to about 750,000 a second.
-A capture that copies its hold's details is such a reader, on the apply loop. Just after a step with 1 MiB of parcels it may have 43,000 records to code, or about 16 ms by the table above. That was not timed.
+A capture that copies its hold's details was such a reader, on the apply loop, until [the review](#the-review).
 
 A lock for each queued record then showed in the profile of `bench capacity --references`. An atomic instruction waits for earlier stores, and a batch's rows are written so that those overlap.
 Queueing once for each command took the details' share of the apply loop from about 175 ns a payment to 115.
@@ -92,3 +92,17 @@ Not built: messages between banks. A record needs no amount, so such an entry ne
 - **A capture copies its hold's details as it is applied.** A pointer to the hold would keep the apply loop from reading the log, but a capture could then be covered while its hold was pending, and a search would miss it. So the log stays local from the oldest hold that may be open.
 - **A feed's cursor keeps the numbers that it owes, and not those that are covered.** A prefix would hold live details back for the hours of a backlog. All covered ranges would grow with every lost parcel, even for an account with one credit.
 - **A parcel doesn't name its payees,** which would cost about 2 bytes a record. Feeds that are owed details put their accounts on a list, and any parcel wakes those.
+
+## The review
+
+Another model tried to break all this. **Its times are rough too.**
+
+| What broke | Now |
+|---|---|
+| A capture coded the whole queue on the apply loop. Beside a step's 43,000 records with the longest texts, that took 245 ms (`BenchmarkFindOwn`) | It searches the queue for its one record, and the coder holds the lock for 128 records at a time: 0.46 ms. A second lock keeps the coder from taking the first again and again |
+| An apply loop that was 131,072 records ahead waited for the coder to finish them all | It waits for as many as it is ahead, to the next 1,024. This was not timed |
+| Late details came before their credit, if that lay in a gap or was dated | A range grows only over what a bank's feed has swept, or over numbers where an account has no credit with details |
+| Late details repeated once parcels left more than 64 gaps | A cursor has up to 4,096 ranges. No cursor of bounded size can be exact beyond its bound, unless the outpost keeps the order in which parcels came |
+| A feed counted parked blocks as read, and could forget what it owed there after its own outpost's restore. This was found by reading | It counts only held and early entries |
+
+The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed.

@@ -118,8 +118,10 @@ func (w *World) followDetails(f *detailsFeed) {
 		for _, void := range page.TakenBack {
 			maps.DeleteFunc(f.owed, func(id entry.ID, _ bool) bool { return id.Stream == void.Stream && id.Number >= void.Number })
 		}
+		restored := l.Summary().Closings.Current(l.Home) != 0 // details that the feed gave may have become pending again
 		for _, row := range page.LateDetails {
 			w.Require(row.DetailsState != entry.DetailsPending, "a feed gave the late details of %v as pending", row.ID())
+			w.Require(f.owed[row.ID()] || restored, "a feed gave the late details of %v twice, or without having given them as pending", row.ID())
 			delete(f.owed, row.ID())
 		}
 		for _, row := range page.Rows {

@@ -1,11 +1,13 @@
 package detailing_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -107,11 +109,7 @@ func TestALiveCreditsDetailsDoNotWaitForTheBacklogs(t *testing.T) {
 		mars.Step(earth.Entries(mars.Count(Earth) + 1))
 		payMany(earth, 20, Account(Mars, 3))
 		live := pay(earth, payee, "live")
-		piece, err := earth.Summary().View.Piece(Earth, live, live, true)
-		Must(t, err)
-		step := ledger.Step{}
-		step.Pieces = append(step.Pieces, piece)
-		mars.Step(step)
+		hearEarly(mars, earth, live)
 		r.drain()
 		Want(t, "the pending credits", len(r.pending), 21)
 		mars.Step(earth.ParcelsOf(Mars, numbers(live, live)))
@@ -121,33 +119,55 @@ func TestALiveCreditsDetailsDoNotWaitForTheBacklogs(t *testing.T) {
 	}
 }
 
-func TestACursorStaysSmallAndLosesNothingWithManyGaps(t *testing.T) {
+func TestACursorFitsARequestAndLosesNothingWithThousandsOfGaps(t *testing.T) {
+	longtest.Slow(t)
 	all := NewFoundedOutposts(t)
 	earth, mars := all[Earth], all[Mars]
-	paid := payMany(earth, 600, payee)
-	var every ledger.Step
-	for n := entry.Number(1); n < 600; n += 2 {
-		every.Parcels = append(every.Parcels, earth.ParcelsOf(Mars, numbers(n, n)).Parcels...)
+	paid := map[entry.Number]*entry.Details{}
+	for range 10 {
+		maps.Copy(paid, payMany(earth, 999, payee))
+		dated := &ledger.Batch{}
+		for i := range 400 { // the feed passes over the dated ones
+			r := ledger.Request{From: payer, To: payee, Amount: 1, Key: earth.NewKey(), Details: invoice("")}
+			if i%2 == 0 {
+				r.Release = ledger.ReleaseAfter(time.Hour)
+			}
+			dated.Requests = append(dated.Requests, r)
+		}
+		earth.Submit(dated)
 	}
-	mars.Step(every)
+	hearEveryOther(mars, earth)
 	Converge(all)
 	cursor, err := mars.FeedCursor(ledger.Bound{Position: 1})
 	Must(t, err)
-	known := map[entry.Number]entry.Details{}
-	for round := range 4 {
+	known, longest := map[entry.Number]entry.Details{}, 0
+	for round := range 40 {
 		page, err := mars.FeedWithDetails(payee, cursor, 1000, false)
-		if Must(t, err); len(page.Next) > 400 {
-			t.Fatalf("the cursor has %d bytes", len(page.Next))
-		}
+		Must(t, err)
 		for _, row := range append(page.Rows, page.LateDetails...) {
 			known[row.Number] = row.Details
 		}
-		if cursor = page.Next; round == 0 {
+		if cursor, longest = page.Next, max(longest, len(page.Next)); round == 19 {
 			mars.HearDetails(earth)
 		}
 	}
+	if longest < 2*4096 || longest > 2*4096+100 {
+		t.Errorf("the longest cursor has %d bytes", longest)
+	}
 	for n, d := range paid {
 		Want(t, "the details", known[n], *d)
+	}
+}
+
+func TestABacklogsDebtsTakeOneRange(t *testing.T) {
+	for _, ofAll := range []bool{false, true} {
+		all := NewFoundedOutposts(t)
+		r := follow(all[Mars], payee, ofAll)
+		payMany(all[Earth], 600, payee, Account(Mars, 3), Account(Earth, 2))
+		Converge(all)
+		if r.drain(); len(r.pending) != 200 || len(r.cursor) > 60 {
+			t.Errorf("the cursor has %d bytes for %d credits", len(r.cursor), len(r.pending))
+		}
 	}
 }
 
@@ -201,4 +221,74 @@ func TestARestoreTakesBackWhatAFeedOwed(t *testing.T) {
 	r.drain()
 	Want(t, "the late details", len(r.late), 0)
 	Want(t, "the new credit's details", r.known[entry.ID{Stream: Earth, Number: dropped, Incarnation: 7}].Details, *invoice("new"))
+}
+
+// hearEarly gives an outpost one entry that may lie beyond a gap.
+func hearEarly(o, from *Outpost, n entry.Number) {
+	piece, err := from.Summary().View.Piece(from.Self, n, n, true)
+	Must(o.T, err)
+	var step ledger.Step
+	step.Pieces = append(step.Pieces, piece)
+	o.Step(step)
+}
+
+func TestLateDetailsNeverComeBeforeTheCreditsInAGap(t *testing.T) {
+	for _, ofAll := range []bool{false, true} {
+		all := NewFoundedOutposts(t)
+		earth, mars := all[Earth], all[Mars]
+		r := follow(mars, payee, ofAll)
+		pay(earth, payee, "before the gap")
+		mars.Step(earth.Entries(mars.Count(Earth) + 1))
+		payMany(earth, 20, payee)
+		hearEarly(mars, earth, pay(earth, payee, "live"))
+		r.drain()
+		Converge(all)
+		mars.HearDetails(earth)
+		r.drain()
+		Want(t, "the late details", len(r.late), 2)
+		Want(t, "the credits", len(r.known), 22)
+	}
+}
+
+func TestLateDetailsNeverComeBeforeADatedCredit(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	r := follow(mars, payee, false)
+	pay(earth, payee, "a")
+	earth.Request(ledger.Request{From: payer, To: payee, Amount: 1, Release: ledger.ReleaseAfter(time.Hour), Details: invoice("dated")})
+	pay(earth, payee, "b")
+	Converge(all)
+	r.drain()
+	for _, o := range all {
+		o.Tick(2 * time.Hour)
+	}
+	Converge(all)
+	mars.HearDetails(earth)
+	r.drain()
+	Want(t, "the late details", len(r.late), 2)
+	Want(t, "the credits", len(r.known), 3)
+}
+
+func TestLateDetailsComeOnceThoughParcelsLeaveHundredsOfGaps(t *testing.T) {
+	for _, ofAll := range []bool{false, true} {
+		all := NewFoundedOutposts(t)
+		earth, mars := all[Earth], all[Mars]
+		r, paid := follow(mars, payee, ofAll), payMany(earth, 600, payee)
+		hearEveryOther(mars, earth)
+		Converge(all)
+		r.drain()
+		mars.HearDetails(earth)
+		r.drain()
+		Want(t, "the late details", len(r.late), len(r.pending))
+		Want(t, "the credits", len(r.known), len(paid))
+	}
+}
+
+// hearEveryOther gives an outpost the details of another's odd numbers.
+func hearEveryOther(o, from *Outpost) {
+	var step ledger.Step
+	for n := entry.Number(1); n < from.Count(from.Self); n += 2 {
+		step.Parcels = append(step.Parcels, from.ParcelsOf(o.Self, numbers(n, n)).Parcels...)
+	}
+	o.Step(step)
 }

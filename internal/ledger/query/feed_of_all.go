@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 )
 
@@ -44,6 +45,9 @@ func (qs *Queries) feedOfAll(accounts entry.AccountRanges, cursor []byte, limit 
 		return page, err
 	}
 	page.Next, page.More = append(appendEarlyRuns(nil, given), w.encodeFeed(place)...), !finished
+	for s, runs := range given {
+		page.swept = append(page.swept, spans.Set(runs).With(entry.Range{First: 1, Last: max(place.seen[s], place.final[s])}))
+	}
 	return page, w.addKeys(page.Rows)
 }
 

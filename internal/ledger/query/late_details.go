@@ -6,78 +6,11 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
-	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block"
 )
 
 // A feed never waits for details. It gives the credit as pending, and its cursor remembers the credit's number until a later page
 // can give the details, or say that they are lost (R26).
-
-// owed is by stream: numbers that take in every credit which a feed has given with its details pending, and has yet to give again.
-type owed []spans.Set
-
-const (
-	// owedCursor begins a cursor that has any.
-	owedCursor = 'o'
-	// mostOwed bounds a cursor's ranges of one stream. Beyond it two ranges are joined, and the details between them come twice.
-	mostOwed = 64
-)
-
-func (o owed) any() bool { return slices.ContainsFunc(o, func(s spans.Set) bool { return len(s) > 0 }) }
-
-func (o owed) before(cursor []byte) []byte {
-	if !o.any() {
-		return cursor
-	}
-	buf := []byte{owedCursor, byte(len(o))}
-	for _, numbers := range o {
-		buf = numbers.Append(buf)
-	}
-	return append(buf, cursor...)
-}
-
-// cutOwed undoes before. What is left of a damaged cursor is empty, which no feed takes.
-func cutOwed(cursor []byte) (o owed, rest []byte) {
-	if len(cursor) == 0 || cursor[0] != owedCursor {
-		return nil, cursor
-	}
-	r := wire.Reader{Rest: cursor[1:]}
-	o = make(owed, r.Below(entry.MaxOutposts+1))
-	for s := range o {
-		if o[s] = spans.Read(&r); len(o[s]) > mostOwed {
-			r.Fail()
-		}
-	}
-	return o, r.Rest
-}
-
-// add takes in a pending credit. It lengthens the range before it if all between them is pending too, so a backlog needs only one.
-func (o owed) add(s entry.Outpost, n entry.Number, settled spans.Set) {
-	numbers, r := o[s], entry.Range{First: n, Last: n}
-	if numbers.Covers(r) {
-		return
-	}
-	after, _ := slices.BinarySearchFunc(numbers, n, func(r entry.Range, n entry.Number) int { return cmp.Compare(r.First, n) })
-	if after > 0 && settled.CountIn(entry.Range{First: numbers[after-1].Last + 1, Last: n}) == 0 {
-		r.First = numbers[after-1].Last
-	}
-	o[s] = numbers.With(r)
-}
-
-// bound joins the ranges that lie closest, until few enough are left.
-func (o owed) bound() {
-	for s := range o {
-		for numbers := o[s]; len(numbers) > mostOwed; numbers = o[s] {
-			closest := 1
-			for i := range numbers[1:] {
-				if numbers[i+1].First-numbers[i].Last < numbers[closest].First-numbers[closest-1].Last {
-					closest = i + 1
-				}
-			}
-			o[s] = numbers.With(entry.Range{First: numbers[closest-1].Last, Last: numbers[closest].First})
-		}
-	}
-}
 
 // lateFeed adds details to the pages of a feed.
 type lateFeed struct {
@@ -163,36 +96,67 @@ func (qs *Queries) follow(f *lateFeed, cursor []byte) (Page, error) {
 
 // giveDetails adds to a page the details that are owed and no longer pending, and its own rows' details.
 func (qs *Queries) giveDetails(f *lateFeed, at *moment, debts owed, page *Page) error {
-	settled, swept := make([]spans.Set, len(debts)), 0
+	swept := 0
 	for i := range debts {
 		s := entry.Outpost(i)
-		if s == at.home {
+		if s == at.home || len(debts[s]) == 0 {
 			continue
 		}
-		settled[s] = at.details.Settled(s)
-		held := spans.Of(append(at.view.Ahead(s), entry.Range{First: 1, Last: at.view.Count(s)})...)
-		for _, due := range debts[s].Within(settled[s]).Within(held) {
+		var given []entry.Range
+		for _, due := range debts[s].Within(at.details.Settled(s)).Within(at.view.Readable(s)) {
 			done, err := qs.findLate(f, at, s, due, &swept, page)
 			if err != nil {
 				return err
 			}
-			if debts[s] = debts[s].Minus(spans.Of(entry.Range{First: due.First, Last: done})); done < due.Last {
+			if given = append(given, entry.Range{First: due.First, Last: done}); done < due.Last {
 				page.More = true
 				break
 			}
 		}
+		debts[s] = debts[s].Minus(spans.Of(given...))
 	}
 	if err := cmp.Or(at.addDetails(page.Rows, nil), at.addDetails(page.LateDetails, nil), qs.markCleared(*at, page.LateDetails)); err != nil {
 		return err
 	}
+	return f.owe(at, debts, page)
+}
+
+// owe adds a page's credits whose details are pending to the debts.
+func (f *lateFeed) owe(at *moment, debts owed, page *Page) (err error) {
+	pending, swept := make([][]entry.Range, len(debts)), 0
 	for i := range page.Rows {
 		// The details of a payment to an account at this outpost are its payee's to wait for.
 		if row := &page.Rows[i]; row.DetailsState == entry.DetailsPending && f.has(row.To) {
-			debts.add(row.Outpost, row.Number, settled[row.Outpost])
+			pending[row.Outpost] = append(pending[row.Outpost], entry.Range{First: row.Number, Last: row.Number})
 		}
 	}
+	for i, credits := range pending {
+		if credits == nil {
+			continue
+		}
+		s := entry.Outpost(i)
+		settled, readable := at.details.Settled(s), at.view.Readable(s)
+		debts.add(s, credits, func(between entry.Range) bool {
+			switch {
+			case settled.CountIn(between) > 0:
+				return false
+			case f.account.None(): // it has given every credit there, and the details were pending then too
+				return page.swept[s].Covers(between)
+			case !readable.Covers(between):
+				return false
+			}
+			// An account's feed may have passed over a credit, which was dated or lay in a gap.
+			for posting, failed := range at.view.Postings(s, f.account, between, false) {
+				if swept++; failed != nil || posting.Entry.Extras.Detailed() || swept > sweptPerPage {
+					err = cmp.Or(err, failed)
+					return false
+				}
+			}
+			return true
+		})
+	}
 	debts.bound()
-	return nil
+	return err
 }
 
 // findLate adds the feed's credits with details in a range of held or early entries to LateDetails, and says up to which number it has come.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
@@ -152,6 +153,8 @@ type Page struct {
 	FinalPosition entry.Position
 	// closings is set in a feed, and names those under which its rows have their numbers.
 	closings uint64
+	// swept is set in a feed of many accounts. It is by stream: the numbers whose entries the feed has given so far, if they were for it.
+	swept []spans.Set
 }
 
 // HistoryPage is a run of the final history, from position First. That is 0

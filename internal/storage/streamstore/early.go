@@ -1,6 +1,19 @@
 package streamstore
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
+)
+
+// Readable gives the numbers of a stream's held and early entries. Unlike Ahead, it leaves out the parked blocks, which no read sees.
+func (v *View) Readable(s entry.Outpost) spans.Set {
+	st := v.streams[s]
+	ranges := []entry.Range{{First: 1, Last: st.count}}
+	for _, p := range st.parked[early] {
+		ranges = spans.Gather(ranges, p.Range)
+	}
+	return spans.Of(ranges...)
+}
 
 // ScanEarly visits the early entries numbered r, in order and a piece at a time, while visit returns true.
 // There may be gaps between the pieces. The entries are read-only, and good only during the visit.
