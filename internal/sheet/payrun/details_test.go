@@ -2,9 +2,15 @@ package payrun
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet"
 )
 
 const uetr, otherUETR = "8a562c67-ca16-48ba-b074-65581be6f011", "1b562c67-ca16-48ba-b074-65581be6f011"
@@ -77,4 +83,42 @@ func TestLostTextMatchesAnyRow(t *testing.T) {
 	d.outposts[0] = bereft{d.outposts[0]}
 	d.expect("possible_duplicate", "renamed", "r1,a:1,a:2,1.00,,,r1,Soil")
 	d.expect("new", "april", "r1,a:1,a:2,2.00,,,r1,Soil")
+}
+
+// With all its texts at their longest, a full batch is larger than a call may be.
+func TestASheetOfTheLongestRowsIsPaid(t *testing.T) {
+	longtest.Slow(t)
+	d, text := newDesk(t), strings.Repeat("𠮷", entry.MaxMemoRunes)
+	d.moreColumns = ",remittance,end_to_end_id,payee_name"
+	rows := make([]string, api.MaxBatch)
+	for i := range rows {
+		rows[i] = fmt.Sprintf("r%d,a:1,a:2,%d.00,%s,%s,%s,%s", i, i+1, text, text, text[:4*entry.MaxEndToEndIDRunes], text)
+	}
+	if got := d.pay("march", rows...); strings.Count(got, ledger.PayeeNameMismatch.String()) != len(rows) {
+		t.Errorf("the rows are %.60s: %v", got, d.stuck)
+	}
+
+	payments := make([]sheet.Payment, api.MaxBatch)
+	for i := range payments {
+		payments[i] = sheet.Payment{Memo: text, PayeeName: text}
+	}
+	atomic := &Run{Atomic: true, MayPay: func(entry.Account) error { return nil }}
+	if _, err := atomic.Prepare(payments); err != nil {
+		t.Errorf("the longest rows of the previous release: %v", err)
+	}
+	for i := range payments {
+		payments[i].Details = &entry.Details{Remittance: text}
+	}
+	if _, err := atomic.Prepare(payments); err == nil || !strings.Contains(err.Error(), "leave out --atomic") {
+		t.Errorf("an atomic run that no call can take: %v", err)
+	}
+}
+
+func TestARowWithAnotherIDIsToldWhyItLooksLikeARepeat(t *testing.T) {
+	d := newDesk(t).detailed()
+	d.expect("new", "march", "r1,a:1,a:2,1.00,,,inv-1,")
+	d.expect("possible_duplicate", "april", "r2,a:1,a:2,1.00,,,inv-2,")
+	if got := d.rows[0].Message; strings.Contains(got, "same memo") || !strings.Contains(got, "end-to-end id") {
+		t.Errorf("the message is %q", got)
+	}
 }

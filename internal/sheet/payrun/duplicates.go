@@ -90,9 +90,15 @@ func (r *Run) refuseRepeat(row *Row, s *spelling, ownRows map[string]*Row) bool 
 		with = "remittance text that a restore has lost"
 	} else if row.Text() != row.Memo {
 		with = "the same text"
+	} else if row.Text() == "" && row.Details != nil {
+		with = "no memo or text"
 	}
-	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with %s at %s, as %s",
-		r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), with, words.Time(p.accepted.UTC()), p.id))
+	message := fmt.Sprintf("%s paid %s to %s with %s at %s, as %s",
+		r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), with, words.Time(p.accepted.UTC()), p.id)
+	if row.Details != nil && row.Details.EndToEndID != "" {
+		message += "; another end-to-end id doesn't tell them apart, since a file that is made again may have new ones"
+	}
+	row.repeats(p.id, message)
 	return true
 }
 

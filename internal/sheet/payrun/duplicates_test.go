@@ -36,7 +36,8 @@ type desk struct {
 	atomic   bool
 	dry      bool
 	last     *Run
-	stuck    error // of the last run
+	rows     []*Row // of the last run
+	stuck    error  // of the last run
 	// moreColumns ends the heading.
 	moreColumns string
 }
@@ -100,6 +101,7 @@ func (d *desk) pay(name string, lines ...string) string {
 		d.last.Outposts[home] = ownCalls{outpost, d.last}
 	}
 	rows := rig.Must(d.last.Prepare(rig.Must(payments, err)(d.t)))(d.t)
+	d.rows = rows
 	work := d.last.Pay
 	if d.dry {
 		work = d.last.Preview

@@ -166,6 +166,8 @@ func (r *Run) warn(format string, args ...any) {
 func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 	if r.Atomic && len(payments) > api.MaxBatch {
 		return nil, fmt.Errorf("it has %d payments, and --atomic takes at most %d; split it, or leave out --atomic", len(payments), api.MaxBatch)
+	} else if r.Atomic && !fitOneBatch(payments) {
+		return nil, fmt.Errorf("with its texts it may take over %d MiB, which is the most for --atomic; split it, or leave out --atomic", api.MaxBatchBytes>>20)
 	}
 	var problems sheet.Problems
 	slab, rows := make([]Row, len(payments)), make([]*Row, len(payments))
@@ -392,7 +394,7 @@ func (r *Run) byOutpost(rows []*Row, work func(batch []*Row) error) error {
 	var working sync.WaitGroup
 	for home := range r.Outposts {
 		working.Go(func() {
-			for batch := range slices.Chunk(homes[home], api.MaxBatch) {
+			for batch := range batches(homes[home]) {
 				if err := work(batch); err != nil {
 					failures[home] = fmt.Errorf("%s: %w", r.Network.Name(home), err)
 					if client.Reason(err) != api.ReasonPayeeInDoubt { // a restore can take weeks, and concerns only some payees
