@@ -106,3 +106,7 @@ Another model tried to break all this. **Its times are rough too.**
 | A feed counted parked blocks as read, and could forget what it owed there after its own outpost's restore. This was found by reading | It counts only held and early entries |
 
 The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed.
+
+**The coder is still one thread.** Only sources could be coded side by side, since a page's end depends on every record before it, and most of an outpost's payments have one source.
+Three changes that alter no byte took eight-word texts from 2.0 to 1.26 s of CPU a million, and the benchmarks' texts from 0.57 to 0.46 (medians of three, alternating, at a load above 200).
+They were a table for choosing the alphabet, a table of letters, and no second pass over a text whose words are all known. They were not timed one by one. In the profile before them, those three took 10%, 18% and 20%.

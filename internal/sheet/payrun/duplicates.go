@@ -86,11 +86,12 @@ func (r *Run) refuseRepeat(row *Row, s *spelling, ownRows map[string]*Row) bool 
 		return false
 	}
 	with := "the same memo"
-	if s.memo.unknown {
+	switch {
+	case s.memo.unknown:
 		with = "remittance text that a restore has lost"
-	} else if row.Text() != row.Memo {
+	case row.Text() != row.Memo:
 		with = "the same text"
-	} else if row.Text() == "" && row.Details != nil {
+	case row.Text() == "" && row.Details != nil:
 		with = "no memo or text"
 	}
 	message := fmt.Sprintf("%s paid %s to %s with %s at %s, as %s",

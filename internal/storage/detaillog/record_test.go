@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 )
 
@@ -185,5 +187,31 @@ func BenchmarkRecords(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// Replicas must write the same pages, so no change to the encoder may alter a byte.
+func TestTheCodingIsPinned(t *testing.T) {
+	random, sum := rand.New(rand.NewPCG(5, 5)), xxh3.New()
+	var records []Record
+	for key := range uint64(3000) {
+		records = append(records, randomRecord(random, key+1))
+	}
+	for _, c := range bankTexts {
+		records = append(records, bankRecords(1000, c.text)...)
+	}
+	for _, size := range []int{bodyBytes, 64 << 10} {
+		var e Encoder
+		for i := range records {
+			if !e.Fits(&records[i], size) {
+				_, _ = sum.Write(e.AppendTo(nil)) // a hash never fails
+				e.Reset()
+			}
+			e.Add(&records[i])
+		}
+		_, _ = sum.Write(e.AppendTo(nil))
+	}
+	if got := sum.Sum64(); got != 0x53f3e74d68ada50f {
+		t.Errorf("the coding has the hash %#x", got)
 	}
 }

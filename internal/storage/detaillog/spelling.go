@@ -36,13 +36,14 @@ const (
 )
 
 // spell codes a text in at most a byte for each of its own, after its length and its alphabet.
-func (c *textCoder) spell(w *entropy.Writer, text []byte) {
+// It reports whether the text may have words that are new.
+func (c *textCoder) spell(w *entropy.Writer, text []byte) (newWords bool) {
 	w.PutSmall(uint64(len(text) >> lengthBits))
 	w.Put(uint64(len(text)%(1<<lengthBits)), lengthBits)
 	alphabet := alphabetOf(text)
-	if alphabet <= capitals {
+	if newWords = true; alphabet <= capitals {
 		c.trial.Reset()
-		if c.spellLetters(&c.trial, text, firstLetter(alphabet)); c.trial.Len() > 8*len(text) {
+		if newWords = c.spellLetters(&c.trial, text, firstLetter(alphabet)); c.trial.Len() > 8*len(text) {
 			alphabet = plainBytes
 		}
 	}
@@ -58,6 +59,7 @@ func (c *textCoder) spell(w *entropy.Writer, text []byte) {
 	default:
 		w.PutAll(&c.trial)
 	}
+	return newWords
 }
 
 func firstLetter(alphabet uint64) byte {
@@ -67,17 +69,31 @@ func firstLetter(alphabet uint64) byte {
 	return 'a'
 }
 
-func alphabetOf(text []byte) uint64 {
-	var small, large int
-	hex := true
-	for _, b := range text {
+// The counts of a text's bytes, as fields of one number. No text has 65,536 bytes.
+const oneSmall, oneLarge, oneNotHex = 1, 1 << 16, 1 << 32
+
+// byteCounts spares the branches that a text's spaces and digits would make unpredictable.
+var byteCounts = func() (counts [256]uint64) {
+	for i := range counts {
+		b := byte(i)
 		if b-'a' < 26 {
-			small++
+			counts[b] = oneSmall
 		} else if b-'A' < 26 {
-			large++
+			counts[b] = oneLarge
 		}
-		hex = hex && (memotext.IsDigit(b) || b|otherCase-'a' < 6)
+		if !memotext.IsDigit(b) && b|otherCase-'a' >= 6 {
+			counts[b] += oneNotHex
+		}
 	}
+	return counts
+}()
+
+func alphabetOf(text []byte) uint64 {
+	var counts uint64
+	for _, b := range text {
+		counts += byteCounts[b]
+	}
+	small, large, hex := uint16(counts), uint16(counts/oneLarge), counts < oneNotHex
 	switch {
 	case hex && large == 0:
 		return smallHex
@@ -89,7 +105,7 @@ func alphabetOf(text []byte) uint64 {
 	return smallLetters
 }
 
-func (c *textCoder) spellLetters(w *entropy.Writer, text []byte, a byte) {
+func (c *textCoder) spellLetters(w *entropy.Writer, text []byte, a byte) (newWords bool) {
 	for i := 0; i < len(text); i++ {
 		b := text[i]
 		if word := wordAt(text, i); word != nil {
@@ -99,6 +115,7 @@ func (c *textCoder) spellLetters(w *entropy.Writer, text []byte, a byte) {
 				i += len(word) - 1
 				continue
 			}
+			newWords = true
 		}
 		switch {
 		case b-a < 26:
@@ -118,6 +135,7 @@ func (c *textCoder) spellLetters(w *entropy.Writer, text []byte, a byte) {
 			w.Put(byteSymbol|uint64(b)<<symbolBits, symbolBits+8)
 		}
 	}
+	return newWords
 }
 
 // read appends to the memory the text that spell wrote.

@@ -63,8 +63,7 @@ func (c *textCoder) put(w *entropy.Writer, text string, echo *uint64) {
 	w.PutBelow(freshText, c.symbols())
 	start := len(c.memory)
 	c.memory = append(c.memory, text...)
-	c.spell(w, c.memory[start:])
-	if i := c.learn(start); i == len(c.shapes) {
+	if i := c.learn(start, c.spell(w, c.memory[start:])); i == len(c.shapes) {
 		c.shapes = append(c.shapes, shape)
 	} else {
 		c.shapes[i] = shape
@@ -79,7 +78,7 @@ func (c *textCoder) take(r *entropy.Reader, echo *uint64) []byte {
 	case freshText:
 		start := len(c.memory)
 		c.read(r)
-		c.learn(start)
+		c.learn(start, true)
 		return c.memory[start:]
 	default:
 		template := c.templates[symbol-firstTemplate].in(c.memory)
@@ -89,25 +88,27 @@ func (c *textCoder) take(r *entropy.Reader, echo *uint64) []byte {
 }
 
 // learn makes the memory from start on a template, in place of the oldest if there is no room, and gives its index.
-func (c *textCoder) learn(start int) int {
+func (c *textCoder) learn(start int, newWords bool) int {
 	i, text := c.fresh%mostTemplates, span{int32(start), int32(len(c.memory))}
 	if c.fresh++; i == len(c.templates) {
 		c.templates = append(c.templates, text)
 	}
-	c.templates[i] = text
-	c.words.learn(c.memory, text)
+	if c.templates[i] = text; newWords {
+		c.words.learn(c.memory, text)
+	}
 	return i
 }
 
 func (c *textCoder) shapeOf(text string) uint32 {
 	c.scratch = append(c.scratch[:0], text...)
-	for i, b := range c.scratch {
+	shape := c.scratch
+	for i, b := range shape {
 		if memotext.IsDigit(b) {
 			b = '0'
 		}
-		c.scratch[i] = b
+		shape[i] = b
 	}
-	return uint32(xxh3.Hash(c.scratch))
+	return uint32(xxh3.Hash(shape))
 }
 
 func sameButForDigits(template []byte, text string) bool {

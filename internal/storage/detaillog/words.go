@@ -28,7 +28,14 @@ func (l *wordList) reset() {
 	}
 }
 
-func isLetter(b byte) bool { return b|otherCase-'a' < 26 || b >= 0x80 }
+var letters = func() (is [256]bool) {
+	for b := range is {
+		is[b] = byte(b)|otherCase-'a' < 26 || b >= 0x80
+	}
+	return is
+}()
+
+func isLetter(b byte) bool { return letters[b] }
 
 // wordAt gives the word that begins at i, with a space if one follows, or nil.
 func wordAt(text []byte, i int) []byte {
