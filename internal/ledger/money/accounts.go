@@ -7,6 +7,8 @@
 // outpost can be spent at once too (Book), and one from another outpost only when
 // it is final (Settle), when an advice has summed it up (Clear), or on arrival where that is chosen (Arrive).
 //
+// A step's moves and credits take effect through Install, and reach the rows afterwards. install.go has the reason.
+//
 // The caller must Pend every entry that it learns of, Book every entry of its own
 // stream in order, and Settle entries as they become final. It must do the locking,
 // and must not change an Account itself, or keep one once it has let go of its lock.

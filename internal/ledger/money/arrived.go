@@ -86,7 +86,7 @@ func (as *Accounts) setArrived(id entry.Account, old, to arrived) {
 
 // rearrive is setArrived for a row that is being changed, which has those final credits. It gives what that adds to the hashes beside the row's own.
 func (as *Accounts) rearrive(id entry.Account, a *Account, final entry.Total, old, to arrived, when table.When) hashes {
-	a.Available += newlySpendable(final.Plus(old.ahead()), final.Plus(to.ahead()), as.cleared.get(id.Number()).withLater())
+	a.Available += newlySpendable(final.Plus(old.ahead()), final.Plus(to.ahead()), as.cleared.withLater(id.Number()))
 	return as.arrivals.replace(id, old, to, when)
 }
 

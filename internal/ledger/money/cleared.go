@@ -81,6 +81,16 @@ func (s *advisedSums) get(n uint32) advised {
 	return advised{}
 }
 
+// withLater is that of what get gives. It reads no header, so it may run while one is added.
+func (s *advisedSums) withLater(n uint32) entry.Total {
+	r, _ := s.rows.Get(n)
+	if r.header&hasExtra == 0 {
+		return entry.Total{Lo: r.low()}
+	}
+	extra, _ := s.extras.Get(n)
+	return entry.Total{Hi: extra.high, Lo: r.low()}.Plus(extra.later)
+}
+
 // set changes them. header is the place of to's advice.
 func (s *advisedSums) set(n uint32, to advised, header uint32, when table.When) {
 	r := advisedRow{[2]uint32{uint32(to.total.Lo), uint32(to.total.Lo >> 32)}, header << advisedFlagBits}

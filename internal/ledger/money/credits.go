@@ -34,7 +34,7 @@ func (as *Accounts) credit(id entry.Account, a *Account, final *entry.Total, mor
 	old := as.arrivals.get(id.Number())
 	before, left := final.Plus(old.ahead()), old.settled(more)
 	*final = final.Plus(more)
-	a.Available += newlySpendable(before, final.Plus(left.ahead()), as.cleared.get(id.Number()).withLater())
+	a.Available += newlySpendable(before, final.Plus(left.ahead()), as.cleared.withLater(id.Number()))
 	return as.arrivals.replace(id, old, left, when)
 }
 

@@ -12,6 +12,8 @@ import (
 type installation struct {
 	as             *Accounts
 	pending, final *history.Moves
+	// advised has the accounts' own pages, and the headers as of the Install. More may be added to the accounts' list meanwhile.
+	advised advisedSums
 	// runs has a linked list for each shard, which begins at first. Places in it count from 1.
 	runs  []creditRun
 	first []int32
@@ -29,7 +31,7 @@ type installation struct {
 }
 
 func newInstallation(as *Accounts, pending, final *history.Moves, runs []creditRun) *installation {
-	in := &installation{as: as, pending: pending, final: final, runs: runs, size: pending.Len() + final.Len()}
+	in := &installation{as: as, advised: as.cleared.advisedSums, pending: pending, final: final, runs: runs, size: pending.Len() + final.Len()}
 	if len(runs) > 0 {
 		in.first = make([]int32, history.Shards)
 	}
@@ -58,7 +60,7 @@ func (in *installation) post(shard int) {
 	as := in.as
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
-	p := poster{as: as, rows: as.table.stored.Values(), unsaved: as.unsaved}
+	p := poster{as: as, advised: &in.advised, rows: as.table.stored.Values(), unsaved: as.unsaved}
 	if p.frozen = p.rows.Frozen(); in.cut != nil {
 		p.cut, p.when, p.unsaved = in.cut, table.Belated, in.cut.wanted
 	}

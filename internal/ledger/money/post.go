@@ -10,8 +10,9 @@ import (
 
 // poster adds one shard of a step to the rows, in place. It may run beside anything that doesn't use that shard.
 type poster struct {
-	as   *Accounts
-	rows *table.List[Account]
+	as      *Accounts
+	rows    *table.List[Account]
+	advised *advisedSums
 	// cut is the checkpoint that must show the step, if one was made before the step had reached the rows. when and unsaved follow from it.
 	cut     *Copy
 	when    table.When
@@ -105,24 +106,32 @@ func (p *poster) move(id entry.Account, a *Account, m history.Move, final bool) 
 // credits gives own accounts a run of arrived or advised credits.
 func (p *poster) credits(r *creditRun) {
 	for i, credit := range r.credits {
-		id, as := credit.Account, p.as
+		id := credit.Account
 		soon, _ := Upcoming(r.credits, i)
 		p.fetch(soon.Account)
 		a := p.fetch(id)
 		p.touch(id, a.row)
 		e := p.edit(id, a.Account)
-		if r.advice == nil {
-			old := as.arrivals.get(id.Number())
-			p.added = p.added.plus(as.rearrive(id, a.Account, e.credits, old, arrived{old.cleared.Plus(credit.Total), old.spent}, p.when))
-		} else if old, to := as.cleared.get(id.Number()), (advised{total: credit.Total, advice: r.advice}); r.later == nil {
-			if old.isNews(credit.Total, e.credits) && old.yieldsTo(r.advice, credit.Total) {
-				p.added = p.added.plus(as.readvise(id, a.Account, e.credits, old, to, r.header, p.when))
-			}
-		} else if to.later = old.later.Plus(r.later[i]); old.standsAt(r.advice, credit.Total) {
-			p.added = p.added.plus(as.readvise(id, a.Account, e.credits, old, to, r.header, p.when))
-		}
+		p.added = p.added.plus(p.credit(r, i, a.Account, e.credits))
 		p.store(id, a.Account, &e, 0)
 	}
+}
+
+// credit gives one of them to a row that has those final credits. It gives what that adds to the hashes beside the row's own.
+func (p *poster) credit(r *creditRun, i int, a *Account, final entry.Total) hashes {
+	id, total := r.credits[i].Account, r.credits[i].Total
+	if r.advice == nil {
+		old := p.as.arrivals.get(id.Number())
+		return p.as.rearrive(id, a, final, old, arrived{old.cleared.Plus(total), old.spent}, p.when)
+	}
+	old, to := p.advised.get(id.Number()), advised{total: total, advice: r.advice}
+	switch {
+	case r.later != nil && old.standsAt(r.advice, total):
+		to.later = old.later.Plus(r.later[i])
+	case r.later != nil || !old.isNews(total, final) || !old.yieldsTo(r.advice, total):
+		return hashes{}
+	}
+	return p.as.readvise(id, a, final, old, to, r.header, p.when)
 }
 
 // creditRun is some credits of one shard.
