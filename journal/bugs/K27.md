@@ -45,3 +45,5 @@ Beyond half as many, a debit or a balance at the receiver may read a page of 24 
 
 **Not bounded by the share.** An advice's encoded chunks stay in memory, at about 3 bytes an account for each of up to three rounds. A start reads its snapshot whole, before the caches fill.
 While the disk is full, changed pages stay in memory. Credit on arrival was not run with millions of accounts on real processes.
+
+The scratch file has since been [replaced by smaller rows](../one-row.md), which end that cost.
