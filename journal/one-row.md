@@ -90,5 +90,5 @@ The simulator's tests of advices and of credit on arrival ran in format 6, befor
 - **These still work account by account on the apply loop:** other outposts' openings, withdrawing advices in a closing, and a chunk's news for accounts that have later credits or a withdrawn advice. So does all of a step before format 7.
 - A command waits for a shard for each account that it names, at 30 to 150 µs each. A batch of thousands that comes straight after a step does much of that step's installing.
 - An author's totals are still written whole in each snapshot, and a receiver's are all checked in each.
-- With an advice and arrived credits an account takes 80 bytes, and with later credits 104. An author takes 76, and the chunks besides.
+- With an advice and arrived credits an account takes 80 bytes, and with later credits 104. An author takes 72, or 76 beyond 32 bits, and the chunks besides.
 - A high word that is wrong shows in the digest a step later. Damage to a row that only moves touch is found by a read or the next snapshot, and no longer by the digest.

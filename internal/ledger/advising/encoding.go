@@ -20,7 +20,7 @@ type copiedTotals struct {
 func (a *Author) Copy() (c Copy) {
 	for _, d := range a.Drafts {
 		t := a.totals[d.Receiver]
-		c = append(c, copiedTotals{totals{t.home, t.rows.Freeze(), t.high.Freeze(), t.len}, t, d.Base != 0})
+		c = append(c, copiedTotals{t.freeze(), t, d.Base != 0})
 	}
 	return c
 }
@@ -44,8 +44,7 @@ func (c Copy) Write(w io.Writer) error {
 // Close must follow the last Write.
 func (c Copy) Close() {
 	for _, totals := range c {
-		totals.of.rows.Thaw(totals.frozen.rows)
-		totals.of.high.Thaw(totals.frozen.high)
+		totals.of.thaw(&totals.frozen)
 	}
 }
 

@@ -15,20 +15,32 @@ import (
 // only for the accounts that were paid since it began. Any other account's total is its final credits.
 type totals struct {
 	home entry.Outpost
-	// rows take 16 bytes, and are ranked with the last paid first. high has the few high words that aren't zero.
-	rows *table.Paged[storedRow]
-	high *table.Paged[uint64]
-	len  int
+	// rows are ranked with the last paid first. middle and high have the higher bits of the totals, where those aren't zero.
+	rows   *table.Paged[storedRow]
+	middle *table.Paged[uint32]
+	high   *table.Paged[uint64]
+	len    int
 }
 
 func newTotals(home entry.Outpost) *totals {
-	return &totals{home: home, rows: new(table.Paged[storedRow]), high: new(table.Paged[uint64])}
+	return &totals{home: home, rows: new(table.Paged[storedRow]), middle: new(table.Paged[uint32]), high: new(table.Paged[uint64])}
 }
 
-type storedRow struct {
-	low  uint64
-	paid entry.Stamp
+// freeze gives the totals as they are now, until they are passed to thaw.
+func (t *totals) freeze() totals {
+	return totals{t.home, t.rows.Freeze(), t.middle.Freeze(), t.high.Freeze(), t.len}
 }
+
+func (t *totals) thaw(frozen *totals) {
+	t.rows.Thaw(frozen.rows)
+	t.middle.Thaw(frozen.middle)
+	t.high.Thaw(frozen.high)
+}
+
+// storedRow takes 12 bytes, which leaves an account's memory room for its place in the advice.
+type storedRow struct{ low, paidLow, paidHigh uint32 }
+
+func (r storedRow) paid() entry.Stamp { return entry.Stamp(uint64(r.paidHigh)<<32 | uint64(r.paidLow)) }
 
 type row struct {
 	total entry.Total
@@ -38,7 +50,8 @@ type row struct {
 
 func (t *totals) unpack(n uint32, r storedRow) row {
 	high, _ := t.high.Get(n)
-	return row{entry.Total{Hi: high, Lo: r.low}, r.paid}
+	middle, _ := t.middle.Get(n)
+	return row{entry.Total{Hi: high, Lo: uint64(middle)<<32 | uint64(r.low)}, r.paid()}
 }
 
 func (t *totals) get(id entry.Account) (row, bool) {
@@ -50,10 +63,16 @@ func (t *totals) set(id entry.Account, r row) {
 	if _, found := t.rows.Get(id.Number()); !found {
 		t.len++
 	}
-	if t.rows.Set(id.Number(), storedRow{r.total.Lo, r.paid}, -int64(r.paid), table.Now); r.total.Hi != 0 {
-		t.high.Set(id.Number(), r.total.Hi, 0, table.Now)
+	t.rows.Set(id.Number(), storedRow{uint32(r.total.Lo), uint32(r.paid), uint32(r.paid >> 32)}, -int64(r.paid), table.Now)
+	setUnlessZero(t.middle, id, uint32(r.total.Lo>>32))
+	setUnlessZero(t.high, id, r.total.Hi)
+}
+
+func setUnlessZero[T uint32 | uint64](bits *table.Paged[T], id entry.Account, to T) {
+	if to != 0 {
+		bits.Set(id.Number(), to, 0, table.Now)
 	} else {
-		t.high.Delete(id.Number(), table.Now)
+		bits.Delete(id.Number(), table.Now)
 	}
 }
 
@@ -61,7 +80,7 @@ func (t *totals) set(id entry.Account, r row) {
 func (t *totals) paidFrom(stamp entry.Stamp) iter.Seq2[entry.Account, row] {
 	return func(yield func(entry.Account, row) bool) {
 		for n, r := range t.rows.UpTo(-int64(stamp)) {
-			if r.paid >= stamp && !yield(entry.NewAccount(t.home, n), t.unpack(n, r)) {
+			if r.paid() >= stamp && !yield(entry.NewAccount(t.home, n), t.unpack(n, r)) {
 				return
 			}
 		}
