@@ -22,6 +22,19 @@ A merge sends bytes that the running checksum has already passed over. So it che
 
 Shards are used only for a snapshot that has sums for its extents. That already means format 7, so no second gate was needed. Such a manifest has version 2, because the previous release would ignore `settled` and prune what it lists.
 
+## Its gain
+
+`go test ./internal/replica/vault -run - -bench Age -benchtime 1x` counts what one more snapshot costs, with 42,000 full extents for each year. The counts don't depend on the machine. Before is 2519fddf, and is flattered: its extents start out merged.
+
+| | Before, 1 year | Before, 10 | After, 1 year | After, 10 |
+|---|---|---|---|---|
+| The manifest, KiB | 3,713 | 37,082 | 42 | 43 |
+| Put, KiB | 3,711 | 37,081 | 103 | 587 |
+| Got, KiB | 15,588 | 155,740 | 392 | 1,779 |
+| Names listed | 84,104 | 840,103 | 1,912 | 12,469 |
+
+The manifest is bounded. The rest is 60 to 90 times less, and still grows with the size of a shard.
+
 ## What it costs
 
 A growing file's bytes are sent up to five times, by calculation, and a file that settles sends its loose end once more. The log is still the larger part.

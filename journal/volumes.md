@@ -22,3 +22,14 @@ A fan of 64, as runs and segments have, leaves 32 tables to read at each level o
 The runs of a volume's segments move into it. The last 64 segments keep theirs in memory, because links order a backlog by stamps that are estimated without I/O, and a segment spans days.
 
 A volume is written 32,768 accounts at a time, since sealing shares its loop.
+
+## Its gain
+
+`go test ./internal/storage/streamstore -run - -bench Age -benchtime 1x` has one stream with the segments of one year and of ten. A segment has 8 runs there, so the runs' share is an eighth of the real one. The timings are medians of three runs on 32 AMD EPYC cores, with the range in brackets. Before is 2519fddf, and after is 3a49e01d.
+
+| | Before, 1 year | Before, 10 | After, 1 year | After, 10 |
+|---|---|---|---|---|
+| Finding a dormant account's one entry, ms | 1.42 (1.28 to 1.58) | 13.2 (13.0 to 13.3) | 0.40 (0.36 to 0.40) | 0.35 (0.28 to 0.38) |
+| Opening the store, ms | 2.5 (2.1 to 2.7) | 25 (24 to 31) | 1.6 (1.4 to 2.7) | 8.9 (5.6 to 9.1) |
+| Heap after a start, KiB | 99 | 914 | 65 | 473 |
+| The manifest, KiB | 13 | 131 | 4 | 22 |

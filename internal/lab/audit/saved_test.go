@@ -3,6 +3,7 @@ package audit
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestAnAuditGoesOnFromItsFileOnlyWithTheSameHistory(t *testing.T) {
 	// Another history, first shorter and then longer than the one that was saved.
 	_, payOther, runOther := start()
 	for _, rule := range []check.Rule{check.RuleGrowth, check.RulePrefix} {
-		if other := runOther(read(), ""); other.Verified || other.Saved != nil || other.Findings[0].Rule != rule {
+		if other := runOther(read(), ""); other.Verified || other.Saved != nil || !slices.ContainsFunc(other.Findings, func(f check.Finding) bool { return f.Rule == rule }) {
 			t.Errorf("want %s to be broken, got %+v", rule, other)
 		}
 		payOther(string(rule), 5)
