@@ -108,15 +108,16 @@ func (s *writing) forward(ctx context.Context, leader network.Slot, procedure st
 	}
 	s.metrics.forwarded.Inc()
 	start := time.Now()
-	var ledFor atomic.Int64 // how long into the call the target was last known to lead
+	// doubted is how long into the call no leader was first known, or 0. It counts from a look, since this process may have stood still before that.
+	var doubted atomic.Int64
 	_, problem := s.peers.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
 		Deadline: start.Add(forwardLimit), FirstLeaves: who.LeavesAt(), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, or this replica may have missed its heartbeats.
 		Abandon: func() error {
 			if now := s.node.Leader(); now == leader {
-				ledFor.Store(int64(time.Since(start)))
-			} else if now >= 0 || time.Since(start)-time.Duration(ledFor.Load()) > rpc.ElectionWait {
+				doubted.Store(0)
+			} else if doubted.CompareAndSwap(0, int64(time.Since(start))); now >= 0 || time.Since(start)-time.Duration(doubted.Load()) > rpc.ElectionWait {
 				return rpc.ErrOtherLeader
 			}
 			return nil
