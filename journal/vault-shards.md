@@ -45,3 +45,7 @@ Both kept snapshots share a shard's list, as they share its extents. The read-ba
 
 The first reader of parts took the lineage 0 for "no parent". An outpost in the simulator has that lineage, so it could not mend from its vault.
 The simulator counted the bytes sent by their folder, so merges into shards at first went uncounted. It now counts them as files, and its limits are unchanged.
+
+## Beside the previous release
+
+On real processes, with two new replicas and one of 09e19816, the manifests kept version 1 and the old program restored from them. After the upgrade the same vault had shards, and the new program restored from it. A resumed audit passed across all of that.
