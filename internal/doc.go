@@ -35,6 +35,7 @@
 //   - a command is replicated: replica/raftgroup
 //   - one building takes over from another: replica/raftgroup/takeover and upkeep/members
 //   - a snapshot is fetched, and a file is mended: replica/raftgroup/transfer
+//   - a replica serves without its cold files: replica/raftgroup/cold, replica/raftgroup/holders.go and ledger/told
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go
 //   - an alarm is raised, and finality is estimated: replica/report and replica/outlook

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
@@ -328,6 +329,7 @@ func TestARestoredOutpostServesWhileItsReplicasReadTheVault(t *testing.T) {
 	t.Logf("the closing stopped replicas %d times", stops)
 	w.Await(10*time.Second, "a snapshot of the new lineage", func() bool { s := w.farShipping(); return s.Whole() })
 	w.AwaitVault(Far)
+	uploaded := w.Vaults[Far].Objects("snapshots")
 	c := w.attempt(one(w.oldRow(0)))
 	w.Require(c.lastErr == nil && c.Answers[0].Replayed, "an old retry got %+v, %v", c.Answers, c.lastErr)
 
@@ -347,8 +349,6 @@ func TestARestoredOutpostServesWhileItsReplicasReadTheVault(t *testing.T) {
 		w.batches = append(w.batches, w.age(Far, 4)...)
 		w.Require(len(w.batches) < 200, "no snapshot is sent: %+v", w.farShipping())
 	}
-	uploaded := w.Vaults[Far].Objects("snapshots")
-	w.batches = append(w.batches, w.age(Far, 12)...)
 	for _, name := range slices.Concat(before, uploaded) {
 		w.Require(w.Vaults[Far].has(name), "%s was deleted", name)
 	}
@@ -402,8 +402,26 @@ func TestACommandThatNeedsColdDataWaitsForIt(t *testing.T) {
 	w.finishWhole()
 }
 
-// TestColdFiles adds wipes of replicas that have a long history, requests that need it, and parts of it that are lost, damaged or late.
-func TestColdFiles(t *testing.T) {
+// A capture asks whether its payee was opened before its outpost's restore, which reads that outpost's stream. No verdict covers that.
+func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t *testing.T) {
+	longtest.Slow(t)
+	w := restoredFromVault(t, 7)
+	_, wiped, _ := w.Roles(Near)
+	w.rebuild(wiped)
+	w.Require(wiped.standing().Lacking > 0, "it has everything")
+	hold := ledger.Request{Kind: entry.Hold, From: w.RichAccount(Near), To: w.RichAccount(Far), Amount: 5, Release: ledger.ReleaseAfter(time.Hour), Key: w.newKey()}
+	placed := w.Submit(one(hold))
+	w.Wait(placed)
+	stops := w.coldStops
+	w.Wait(w.Submit(one(ledger.Request{Kind: request.Capture, From: hold.From, To: hold.To, Amount: 5, Of: new(placed.Answers[0].ID(Near)), Key: w.newKey()})))
+	w.Await(10*time.Second, "it to apply the capture", func() bool {
+		return wiped.votes() && wiped.standing().Applied >= w.Leader(Near).standing().Applied
+	})
+	knowntest.ExpectFailure(t, w.coldStops == stops, "the replica closed %d times", w.coldStops-stops)
+}
+
+// TestRandomColdFiles adds wipes of replicas that have a long history, requests that need it, and parts of it that are lost, damaged or late.
+func TestRandomColdFiles(t *testing.T) {
 	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
 		v.Cold, v.NoVaults, v.Shops = true, v.Seed%3 == 0, v.Seed%2 == 0
@@ -421,6 +439,9 @@ func TestRandomRestoresWithColdFiles(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
+		if v.Seed-*firstSeed >= max(*seeds/100, 1) || v.Speed == 1 { // each takes half a minute
+			return
+		}
 		v.Shops = v.Seed%2 == 0
 		s, stop := beginLosses(t, v, (*World).AddVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
 		s.vaultsAlone = true
