@@ -82,8 +82,11 @@ That and the log since the vault's last snapshot make a restore just after a bur
 At 2 million nothing is cold, and the hot state has not reached its usual size. So the ratios of 2.0 and 3.4 mix the hot state's growth with any cost of age, and can't tell them apart.
 
 On 32 quiet cores, with `--small-files` at 4 million payments in 1,160 files and 6,000 payments a second, a restored outpost paid after 2.4 to 4.8 s. But **a rebuild from peers took 127 to 142 s**, about 110 ms a file.
-With random keys the replica voted after 1.5 s, and the rest was the fill. With time-ordered keys all of it came before the vote. The cause is not known, and a run with a third of those files on three cores took 3 s.
-The two syncs for each file, beside the log's, are the suspect for the time. They don't explain the late vote.
+With random keys the replica voted after 1.5 s, and the rest was the fill. With time-ordered keys all of it came before the vote.
+
+The likely cause was found afterwards. A store with segments of one block calls its training blocks cold, so that simulations have any, and `--small-files` has such segments too. Training then missed one file after another, and each miss closed the replica.
+Each reopening also put the fill off for another ten seconds, so it never ran. A miss now starts the fill at once. With 800,000 payments on three busy cores, that took the closings of a whole run from 135 to 6,
+and the restore from 18 to 11 s (rough). The run at 4 million was not repeated. Segments of the usual size keep their training blocks hot.
 
 ## Not built: bounded disks
 

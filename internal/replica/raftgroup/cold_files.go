@@ -39,8 +39,9 @@ const (
 type coldFiles struct {
 	g *Group
 	*cold.Filler
-	lineage   uint64
-	startedAt time.Duration
+	lineage uint64
+	// fillAt is when the fill begins even if the replica does not serve.
+	fillAt time.Duration
 	// asking counts the questions to the vault that are out. inVault is Holders.Vault, and any goroutine may read it.
 	asking  int
 	inVault atomic.Bool
@@ -77,7 +78,9 @@ func (g *Group) Missed(err error) {
 
 // start is called as a folder is opened.
 func (c *coldFiles) start(lineage uint64, dir string, files []transfer.File) error {
-	c.lineage, c.startedAt = lineage, c.Now()
+	if c.lineage = lineage; c.FS.Lacking() == 0 { // or else a replica that keeps closing for old data would never fill in the rest
+		c.fillAt = c.Now() + fillAfter
+	}
 	return c.Start(dir, files)
 }
 
@@ -85,7 +88,7 @@ func (c *coldFiles) start(lineage uint64, dir string, files []transfer.File) err
 func (c *coldFiles) mayFill() bool {
 	g := c.g
 	s := g.status.Load()
-	return g.space(g.config.Slot) == SpaceEnough && (s.HasMajority && s.Role != RoleLearner || c.Now() > c.startedAt+fillAfter)
+	return g.space(g.config.Slot) == SpaceEnough && (s.HasMajority && s.Role != RoleLearner || c.Now() >= c.fillAt)
 }
 
 // donors lists the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
@@ -140,7 +143,10 @@ func (c *coldFiles) closeAndFetch(cause error) bool {
 			})
 		})
 	}
-	g.closeReplica(await)
+	g.closeReplica(func() {
+		c.fillAt = 0 // more may be missed
+		await()
+	})
 	return true
 }
 

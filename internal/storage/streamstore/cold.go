@@ -29,7 +29,7 @@ func (c *Checkpoint) Settle(counts []entry.Number) {
 // firstNeeded is the first block that is read along with an entry and all later ones, or to seal those: it has their model, or trains the next.
 func (v *state) firstNeeded(n entry.Number) uint64 {
 	k := min(block.Of(max(n, 1)), v.sealed.blocks)
-	if v.store.layout.segmentBlocks() == 1 { // only in simulations, whose streams never outgrow the blocks that train their models
+	if v.store.layout.segmentBlocks() == 1 { // only in the lab, whose streams seldom outgrow the blocks that train their models
 		return max(k, 1) - 1
 	}
 	k -= min(k, max(lookBack, v.store.layout.runBlocks))
