@@ -104,6 +104,13 @@ Another model tried to break all this. **Its times are rough too.**
 | Late details came before their credit, if that lay in a gap or was dated | A range grows only over what a bank's feed has swept, or over numbers where an account has no credit with details |
 | Late details repeated once parcels left more than 64 gaps | A cursor has up to 4,096 ranges. No cursor of bounded size can be exact beyond its bound, unless the outpost keeps the order in which parcels came |
 | A feed counted parked blocks as read, and could forget what it owed there after its own outpost's restore. This was found by reading | It counts only held and early entries |
+| A relay kept a retired outpost's parcels for ever, if their destination had been restored since. One replica of the relay had been down meanwhile | It drops them |
+| A sheet of 10,000 rows with every text at its longest was too large for a call, and was told to run again | Batches are cut by size too, and such an atomic run is refused at once |
+| A leaver that waited for details was said to wait for its heir's account | The step names both |
+
+On real processes these held: a blackout with a relay and failovers, restores of the payer and the payee from old backups, a join, two retirements at once, a move, a full disk, replicas and an outpost on the sixth release, that release's pain.001 runs after an upgrade and a restore, four strangers' tokens, and formulas, markup and odd Unicode in exports.
+
+Two invoices of one amount that differ only in their end-to-end ids look like duplicates to a sheet. That was kept: a pain.001 file that is made again may have new ids, and the sixth release stopped it.
 
 The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed.
 

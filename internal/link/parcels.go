@@ -63,8 +63,10 @@ func (l *Links) dropCarried(h *Holdings) {
 	older := make([]*report, len(newest))
 	copy(older, l.stock.droppable)
 	l.stock.droppable = newest
+	// No ledger takes a retired outpost's parcels.
+	gone := func(o entry.Outpost) bool { return int(o) >= len(outposts) || outposts[o].Edition == network.Retired }
 	l.carrier.drop(func(p parcel.Parcel) bool {
-		if int(max(p.Stream, p.To)) >= len(outposts) || outposts[p.To].Edition == network.Retired || !incarnations.named(p) {
+		if gone(p.Stream) || gone(p.To) || !incarnations.named(p) {
 			return true
 		}
 		return older[p.To].has(p.Route, incarnations.Closings).Covers(p.Range) && newest[p.To].has(p.Route, incarnations.Closings).Covers(p.Range)

@@ -275,3 +275,28 @@ func TestParcelsFollowABacklogOfEntriesButNeverStarve(t *testing.T) {
 		return w.outposts[earth2].parcels.of(parcel.Route{Stream: earth1, To: earth2}).Prefix() > got+1e5
 	})
 }
+
+// A destination that was restored after the source had retired refuses its parcels, and so never reports them.
+func TestARelayDropsTheParcelsOfARetiredOutpost(t *testing.T) {
+	t.Parallel()
+	w := banks(t, 1, bankDetails)
+	w.rate = 0
+	w.run(2*nearLight + (2*dropFloods+1)*time.Minute)
+	w.setDark(true, mars, earth1)
+	w.grow(earth2, 1000, earth1, luna)
+	w.run((heldBackFloods + 5) * time.Minute)
+	relay := w.outposts[earth1]
+	if relay.carriedFiles() == 0 {
+		t.Fatal("the relay carries nothing")
+	}
+	w.setDark(true, earth2, earth1)
+	w.setDark(true, earth2, luna)
+	rest := *relay.leader.net()
+	rest.Outposts = slices.Clone(rest.Outposts)
+	rest.Outposts[earth2].Edition = network.Retired
+	rest.Links = slices.DeleteFunc(slices.Clone(rest.Links), func(l network.Link) bool { return l.From == earth2 || l.To == earth2 })
+	relay.holdings.Network = &rest
+	if w.run((dropFloods + 1) * time.Minute); relay.carriedFiles() > 0 {
+		t.Errorf("the relay still has %d files, with %v", relay.carriedFiles(), relay.leader.carrier.carrying().held)
+	}
+}

@@ -171,7 +171,8 @@ func (p *RosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 	case r.Leaving.Has(o) && r.First(entry.WindUp, o) == nil && p.CutOff(o) != 0:
 		return api.MemberLeaving, "the outposts that stay need another path between them", p.CutOff(o)
 	case r.Leaving.Has(o):
-		return api.MemberLeaving, fmt.Sprintf("it closes its accounts into %s, which must be open at an outpost that stays", p.Net.FormatAccount(r.Into(o))), 0
+		const step = "it closes its accounts into %s, which must be open at an outpost that stays, and waits for any payments' details that are on their way to or from it"
+		return api.MemberLeaving, fmt.Sprintf(step, p.Net.FormatAccount(r.Into(o))), 0
 	case r.Vacant.Has(o) && p.Eclipses(o) != 0:
 		return api.MemberJoining, roster.StepWhileEclipsed, p.Eclipses(o)
 	case r.Vacant.Has(o):
