@@ -106,6 +106,7 @@ Another model tried to break all this. **Its times are rough too.**
 | A feed counted parked blocks as read, and could forget what it owed there after its own outpost's restore. This was found by reading | It counts only held and early entries |
 | A relay kept a retired outpost's parcels for ever, if their destination had been restored since. One replica of the relay had been down meanwhile | It drops them |
 | A sheet of 10,000 rows with every text at its longest was too large for a call, and was told to run again | Batches are cut by size too, and such an atomic run is refused at once |
+| A row of a `given-up` sheet has no text, so its sender's retry with remittance text didn't stop it, as one with a memo had | Such a row matches any remittance text |
 | A leaver that waited for details was said to wait for its heir's account | The step names both |
 
 On real processes these held: a blackout with a relay and failovers, restores of the payer and the payee from old backups, a join, two retirements at once, a move, a full disk, replicas and an outpost on the sixth release, that release's pain.001 runs after an upgrade and a restore, four strangers' tokens, and formulas, markup and odd Unicode in exports.

@@ -3,6 +3,7 @@ package sheet
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -14,6 +15,11 @@ func (p *Payment) Text() string {
 		return p.Memo
 	}
 	return p.Details.Remittance
+}
+
+// MayLackText reports whether the row is from a list of given-up entries, and has no text. Its sender may have given remittance text.
+func (p *Payment) MayLackText() bool {
+	return p.OriginalKey == "" && p.Text() == "" && strings.HasPrefix(p.Reference, LostPrefix)
 }
 
 // readDetails takes the cells of the columns uetr, end_to_end_id and remittance. The row has its reference and its key by then.

@@ -122,3 +122,12 @@ func TestARowWithAnotherIDIsToldWhyItLooksLikeARepeat(t *testing.T) {
 		t.Errorf("the message is %q", got)
 	}
 }
+
+// An outpost that lists another's lost entries has no details to write.
+func TestAGivenUpRowIsStoppedByItsSendersRetryWhateverItsText(t *testing.T) {
+	d := newDesk(t).detailed()
+	d.expect("new new", "the sender's", "r1,a:1,a:2,1.00,,,inv-1,Seeds", "r2,a:1,a:2,2.00,Rent,,,March")
+	d.expect("possible_duplicate", "given up", "lost-earth-1-7,a:1,a:2,1.00,,,,")
+	d.expect("new", "given up", "lost-earth-1-8,a:1,a:2,2.00,,,,")
+	d.expect("new", "another", "r3,a:1,a:2,1.00,,,,")
+}

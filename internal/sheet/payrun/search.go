@@ -60,6 +60,8 @@ type outpostSearch struct {
 	digests []uint32
 	found   map[likeness][]*spelling
 	err     error
+	// textless has the rows that may lack their text, which may then be any payment's remittance.
+	textless map[likeness]bool
 }
 
 func newSearch(rows []*Row) *search {
@@ -68,6 +70,12 @@ func newSearch(rows []*Row) *search {
 		if at := &s[row.From.Home()]; !row.allowed {
 			at.rows++
 			at.digests = ledger.AppendDigests(at.digests, row.To, row.Amount, row.Text())
+			if row.MayLackText() {
+				if at.textless == nil {
+					at.textless = map[likeness]bool{}
+				}
+				at.digests, at.textless[row.likeness()] = append(at.digests, ledger.AnyMemoDigest(row.To, row.Amount)), true
+			}
 		}
 	}
 	return &s
@@ -115,6 +123,9 @@ func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry
 					return err
 				}
 				paid := textOf(e)
+				if e.Memo == "" && e.Remittance != "" && s.textless[likeness{from: from, to: to, amount: entry.Amount(e.AmountMinor)}] {
+					paid = paidText{unknown: true}
+				}
 				like := likeness{from, to, entry.Amount(e.AmountMinor), paidText{bareMemo(paid.text), paid.unknown}}
 				i := slices.IndexFunc(s.found[like], func(known *spelling) bool { return known.memo == paid })
 				if i < 0 {
