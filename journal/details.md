@@ -113,7 +113,7 @@ On real processes these held: a blackout with a relay and failovers, restores of
 
 Two invoices of one amount that differ only in their end-to-end ids look like duplicates to a sheet. That was kept: a pain.001 file that is made again may have new ids, and the sixth release stopped it.
 
-The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed.
+The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed, and with the old growth of ranges that fails 1 seed of 8.
 
 **The coder is still one thread.** Only sources could be coded side by side, since a page's end depends on every record before it, and most of an outpost's payments have one source.
 Three changes that alter no byte took eight-word texts from 2.0 to 1.26 s of CPU a million, and the benchmarks' texts from 0.57 to 0.46 (medians of three, alternating, at a load above 200).
