@@ -135,6 +135,8 @@ type Checkpoint struct {
 // Each must have been saved before the next is made.
 func (f *Folder) Checkpoint() Checkpoint {
 	as := f.accounts
+	as.table.growing.Lock() // Finish needs no lock, so a shard may be half installed
+	defer as.table.growing.Unlock()
 	due := as.unsaved
 	swept := f.rows.Sweep(as.Len(), due.Estimate()+as.Installing()/4) // a step names an account about four times
 	due.SetRange(swept.From, swept.To)

@@ -16,7 +16,7 @@ type currentTable struct {
 	stored table.Table[Account]
 	due    atomic.Pointer[installation]
 
-	// growing is held while an account is added. Background work goes without the caller's lock,
+	// growing is held while an account is added or a checkpoint is cut. Background work goes without the caller's lock,
 	// and holds this for reading instead. It must not wait for a shard while it does.
 	growing sync.RWMutex
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -218,5 +219,36 @@ func TestALateCheckpointInstallsNothingTwice(t *testing.T) {
 	_, _, err := saveWhole(checkpoint)
 	if in, _ := b.Pending(1000); err != nil || in.Lo != 5 {
 		t.Errorf("a deposit of 5 has made %v pending: %v", in, err)
+	}
+}
+
+// A spare thread that one step woke may first run when the next is in effect, and so be among the rows as a checkpoint is cut.
+func TestACheckpointIsWholeThoughAThreadIsInstalling(t *testing.T) {
+	b := newBankIn(t, formats.V7)
+	var flows []history.Flow
+	var credits []advice.Credit
+	for n := range uint32(20_000) {
+		id, amount := entry.NewAccount(0, 1+n), entry.Total{Lo: 5}
+		flows, credits = append(flows, history.Flow{Account: id, In: amount, RemoteIn: amount}), append(credits, advice.Credit{Account: id, Total: amount})
+	}
+	for round := range 10 {
+		b.Install(b.PrepareArrived(credits), b.PreparePending(history.MovesOf(flows...)))
+		first, _ := b.table.stored.Lookup(flows[0].Account)
+		var late sync.WaitGroup
+		late.Go(b.FinishGently)
+		for !b.unsaved.Has(first) {
+			runtime.Gosched()
+		}
+		checkpoint := b.folder.Checkpoint()
+		late.Wait()
+		manifest, _, err := saveWhole(checkpoint)
+		b.must(err)
+		b.Accounts, b.folder = b.load(b.fs, manifest)
+		for _, f := range flows {
+			want := uint64(5 * (round + 1))
+			if in, _ := b.Pending(f.Account); in.Lo != want || b.table.Find(f.Account).Available != entry.Amount(want) {
+				t.Fatalf("account %d is loaded with %v pending and %d available, want %d", f.Account, in, b.table.Find(f.Account).Available, want)
+			}
+		}
 	}
 }

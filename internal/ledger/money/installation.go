@@ -22,7 +22,7 @@ type installation struct {
 	// busy has the shards that have any. Only once may lead to the moves, since their space is used again after all have been installed.
 	busy [history.Shards]bool
 	once [history.Shards]sync.Once
-	// cut is the poster's. It is set while nobody is installing.
+	// cut is the poster's. It is set between shards, under growing.
 	cut *Copy
 
 	// added sums what the installed shards have added to the hashes.
