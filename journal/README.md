@@ -29,6 +29,8 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [groups](groups.md): A receiver keeps every shard of a backlog that arrives.
 - [one-carrier](one-carrier.md): Groups carry all repair, in place of four kinds of copy.
 - [two-links](two-links.md): Sharing a backlog between two links, before the sender knows which is lit.
+- [sheaves](sheaves.md): Parity across a whole backlog, for a second link and for outages.
+- [parcels](parcels.md): How links and relays carry payments' details.
 - [one-copy](one-copy.md): A receiver copies datagrams to the replicas, so a link carries each once.
 - [learning](learning.md): A link learns its delay and rate.
 - [link-states](link-states.md): A link's state is what its receiver saw; the overload alarm.
