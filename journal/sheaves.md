@@ -50,6 +50,8 @@ Cells are the median and the worst time over the floor, and then the mean lag in
 | The same with 200 million payments | 2 to 4 | 1.32, 1.37; 26 | | 1.32, 1.33; 26 | 1.08, 1.08; 16 |
 | A mute Mars with only Ceres's link, likewise | 2 | 2.09, 2.14; 212 | 1.43, 1.47; 122 | | 1.11, 1.11; 75 |
 
+At full rate, with the timers of 60x, e76acc80 took **1.06 on one link and 1.10 on two**, where 09e19816 took 1.06 and 1.18 (`TestFullTrouble`, one run each). The target for two is 1.06.
+
 A 2-minute outage 11 or 30 minutes before the end costs 3.0 and 2.6 minutes on the narrow link, and one of 30 s costs 1.6 and 0.9.
 
 We kept data in silence. The model gives the two the same total time, so our build of the other is probably at fault for much of its loss: its two blind senders make different sheaves, and it leaves the groups outside the sheaf until last. We did not trace that. It loses on order in the model too.

@@ -26,7 +26,6 @@ var knownMisses = map[string]float64{
 	"TestFullTrouble/drawn/11":                               1.05,
 	"TestFullTrouble/relay/left=10h30m0s/planned=false":      1.02,
 	"TestFullTrouble/relay/left=10h30m0s/planned=true":       1.02,
-	"TestFullTrouble/two-links/484-million":                  1.04,
 }
 
 // withinLimit fails a case that has missed its limit, and a known miss that has not, or that has grown.
