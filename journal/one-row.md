@@ -72,6 +72,33 @@ They also made the worst payments slower. The causes of the longest commands wer
 | A cut counted every changed row, and copied the step's pieces | A sample, and encoding in the background | 8 became under 2 |
 | With credit on arrival, credits beyond an advice were added on the loop | They go with the moves | 22 became 4 |
 
+## The whole catch-up
+
+All these runs verified. The later build also has other work of the same day, such as sheaves and several deliveries in flight, so **the gain in the catch-up is not this change's alone**. There was time for only two pairs, taken in turns.
+
+    meridian bench conjunction --wages 3000000 --payments 20000000 --replicas 1 --outposts 4
+
+| | Target | 1612f7d8 | 3cf3c7c1 | The same, with `--credit on-arrival` |
+|---|---|---|---|---|
+| CPU seconds that the host withheld | | 24, 6 | 4, 190 | 81 |
+| Over the floor | 1.2 | 1.92, 1.95 | **1.51, 1.35** | **1.46** |
+| `ack_p99_ms` | 15 | 247, 207 | 7.3, 8.5 | **15.7** |
+| `ack_max_ms` | 100 | 731, 519 | 47, 47 | 72 |
+| `credits_excess_p99_s` | 180 | 689, 612 | 97, 94 | 136 |
+| `credits_s` | 1,500 | 1,563, 1,575 | **1,573, 1,560** | **1,759** |
+| Commands' time beyond 2 ms, as a share | | 0.287, 0.271 | 0.003, 0.004 | 0.013 |
+| Largest replica, MiB | 690 | 666, 669 | 663, 666 | 660 |
+| Million payments a second in the dark | | 2.72, 3.18 | 3.37, 2.44 | 2.83 |
+| `restart_s` | | 1.39, 1.34 | **1.54, 1.72** | 1.51 |
+| `capacity --outposts 1 --payments 10000000`, million a second | | 1.34, 1.33 | 1.34, 1.38 | |
+
+Restarts were slower in both pairs, and we did not trace why. Mars now waits for its link for 0.2 to 0.3 of the catch-up, and works for 0.13 to 0.15.
+
+Two single runs came earlier, with the design as of 9bea6826 and without sheaves. The wages took 1.74 times the floor, with a p99 of 42 ms, on a host that withheld 276 s.
+`--accounts 20000000 --replicas 1 --payments 100000000` took **1.30** times, with a p99 of **33 ms**, `credits_excess_p99_s` of 135, a restart of 2.5 s and 1,912 MiB. The rule allows 1,918.
+
+Two small runs on a busy host verified too, and say nothing of speed. One had a million scattered accounts with `--habits wages`. The other had 600,000 wages with credit on arrival and three replicas, and both ends' leaders killed.
+
 ## New credits
 
 Mars's word that it has an advice takes 46 minutes to shorten the next one. Meanwhile a lit link gives advices 2%, so a round of a million accounts took about 20 minutes, and each new credit waited for its turn in one.
@@ -80,7 +107,7 @@ older than the time between whole rounds, which lists a few thousand accounts. L
 
 ## How it was checked
 
-The simulator's tests of advices and of credit on arrival ran in format 6, before and after b463c99c. Their 236,867 digests were the same.
+The simulator's tests of advices and of credit on arrival ran in format 6, before and after b463c99c. Their 236,867 digests were the same. That run left out the tests that need the tag `long`, which later passed 24 seeds in format 7.
 
 **One bug got as far as the simulator.** Finishing an installation skipped the shards that had no moves, without marking them. A checkpoint that was saved two steps late then found later moves in that space, and added them again.
 `money.TestALateCheckpointInstallsNothingTwice` fails without the fix.
