@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
@@ -30,9 +31,21 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 
 	const pay = "pay earth:1 mars:2 5.00 --key bread --timeout "
 	o.write("sheet.csv", "reference,from,to,amount,memo\na,earth:1,mars:2,1.00,Cake\nb,earth:1,mars:1,2.00,Seeds\n")
-	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2s", exitUnsettled, "being restored")
-	o.run(pay+"2s", exitUnsettled, "being restored")
-	o.run("pay --file sheet.csv --run lunch --json --timeout 10s", exitUnsettled, `"new":1,`)
+	o.awaitOutput("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2s", exitUnsettled, "being restored")
+	o.awaitOutput(pay+"2s", exitUnsettled, "being restored")
+	tries := 0
+	labtest.Await(t, "the sheet's row for a known account to be paid", func() bool {
+		tries++
+		var got struct{ New, Replayed, Refused int }
+		out := o.run("pay --file sheet.csv --run lunch --json --timeout 10s", exitUnsettled, "")
+		if len(out) > 0 {
+			o.check(json.Unmarshal(out, &got))
+		}
+		if got.New+got.Replayed > 1 || got.Refused > 0 || got.Replayed > 0 && tries == 1 { // only a try that had no answer can have paid it
+			t.Fatalf("try %d gives %s", tries, out)
+		}
+		return got.New+got.Replayed == 1
+	})
 	o.run("outpost excuse earth --at mars --yes", 1, "a restore waits for every other")
 	o.run("outpost excuse vesta --at earth --yes", 1, "no restore of this outpost")
 	o.run("outpost excuse vesta --at mars --yes", 0, "no longer asks vesta")
