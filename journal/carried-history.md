@@ -28,3 +28,26 @@ Only whole blocks that were final at the copy's outpost are taken, and a chain i
 For that case a confirmation lasts only as long as the list of closings stays the same.
 
 The feeder knows nothing of joins. So an outpost that is restored from its peers can use a carried disk too, which a test shows.
+
+## The review
+
+Another model read this, and tried it on real processes. Each fix has a test.
+
+| What broke | The fix |
+|---|---|
+| Only a copy of the first outpost could be carried, and every test had used that one | The copy's store is opened as its own outpost's |
+| A copy with the true entries could still make the newcomer see a fork: by another stored model, another version of its blocks, or a false chain in its last sealed block. Only a deliberate change does that | The command trains each model again and compares it, and checks each block's own chain and version. What the others confirm now covers the version, which the chain leaves out |
+| For up to a second after a copy was replaced, the feeder read the new files on the old copy's confirmation. In the test only the files' sizes stopped it | It checks after each read that the copy is still in place |
+| Run as root, the command left a folder that the replica's user couldn't read, and no alarm said so | New files get their folder's owner, and an unreadable copy raises the alarm |
+| The command wrote beneath a disk that was not mounted. The folder then no longer looked empty, so a replica would start there | It refuses, as a start does |
+
+The models are trained one at a time. We did not time that on a large history.
+
+These then held, with 1.4 to 3.7 million entries:
+
+- A backup and a vault that the sixth release wrote, after the upgrade.
+- The vault of a restored outpost, with a retired outpost's stream, into three replicas: from S3, from a copied folder and from the live one. It had a payment's details, and the copy had none.
+- The same vault, into an outpost that was restored from its peers.
+- A vault with hundreds of finished segments, and volumes.
+
+The stored snapshots of formats 1 to 5 were only opened and hashed, since they have no vault with a history. A source whose replicas still lack cold files was not tried.

@@ -3,9 +3,13 @@
 package cli_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -37,7 +41,29 @@ func TestANewcomerTakesTheHistoryFromABackup(t *testing.T) {
 
 	o.run("outpost carry young --replica vesta/1", 1, "too little history")
 	o.run("outpost carry nowhere --replica vesta/1", 1, "no vault")
+	o.run("fault kill vesta", 0, "")
+	data, mount := o.path(".meridian/vesta-1/data"), o.path("disk")
+	o.check(errors.Join(os.Rename(data, mount), os.Symlink(mount, data)))
+	o.run("fault restart vesta", 0, "")
+	labtest.Await(t, "Vesta to note where its data is", func() bool {
+		place, _ := os.ReadFile(o.path(".meridian/vesta-1/data-place.toml"))
+		return strings.Contains(string(place), "/disk")
+	})
+	o.run("fault kill vesta", 0, "")
+	o.check(errors.Join(os.Rename(mount, mount+".unmounted"), os.Mkdir(mount, 0o700)))
+	o.run("outpost carry old --replica vesta/1", 1, "is not mounted")
+	o.check(errors.Join(os.Remove(mount), os.Rename(mount+".unmounted", mount)))
+
+	service := cmp.Or(os.Geteuid(), 65534) // only root can give a file away
+	o.check(os.Chown(mount, service, -1))
 	o.run("outpost carry old --replica vesta/1", 0, "entries from a copy of earth-1")
+	o.check(filepath.Walk(filepath.Join(mount, "carried-history"), func(path string, info os.FileInfo, err error) error {
+		if err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != service {
+			t.Errorf("%s is not the replica's user's", path)
+		}
+		return err
+	}))
+	o.run("fault restart vesta", 0, "")
 	labtest.Await(t, "the copy to be used up", func() bool {
 		_, err := os.Stat(o.path(".meridian/vesta-1/data/carried-history"))
 		return err != nil

@@ -3,11 +3,15 @@ package sim
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"log/slog"
 	"path"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
@@ -15,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/carried"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -110,6 +115,16 @@ func TestANewcomerTakesTheHistoryFromACarriedDisk(t *testing.T) {
 			w.carryToNewcomer(w.OpenVault(Near))
 			return began
 		},
+		"from an outpost that is not the first": func(w *World) entry.Time {
+			w.Await(time.Minute, "a snapshot with the history", func() bool {
+				w.pass(time.Minute)
+				entries, err := w.carry(w.OpenVault(Far), w.Outposts[Third][0])
+				w.Require(err == nil || errors.Is(err, carried.ErrNoHistory), "carrying: %v", err)
+				return entries >= 2*carriedEntries
+			})
+			w.carryToNewcomer(w.OpenVault(Far))
+			return w.startNewcomer()
+		},
 		"through a power cut at its leader": func(w *World) entry.Time {
 			w.Options.StepLimit = block.Size
 			w.carryToNewcomer(w.OpenVault(Near))
@@ -146,6 +161,38 @@ func TestAnotherHistoryOnACarriedDiskIsNeverTakenIn(t *testing.T) {
 	w.carryToNewcomer(w.OpenVault(Near))
 	w.awaitHistory(began)
 	w.Require(len(w.Leader(Third).Own().Alarms) == 0, "the alarms are %v", w.Leader(Third).Own().Alarms)
+}
+
+// The feeder looks at its folder only once a second, and opens the files by name.
+func TestWhatConfirmsACopyDoesNotCountForOneThatHasReplacedIt(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w, other := oldWorld(t, ""), oldWorld(t, "other")
+	w.startNewcomer()
+	w.Await(time.Minute, "a leader", func() bool { return w.Leader(Third) != nil })
+	own, giver := w.summaryAt(Third), w.summaryAt(Near)
+	w.Await(time.Minute, "the newcomer to learn of the others", func() bool { own = w.summaryAt(Third); return own.EveryOutpostReads(ledger.Format7) })
+	for _, replaced := range []bool{false, true} {
+		m, sim := &Machine{disk: vfs.NewMem()}, loop.NewSim(1)
+		f := carried.Feeder{Config: carried.Config{
+			FS: m.disk, Dir: carriedDir, NewLoop: func() loop.Loop { return sim.NewProcess().NewLoop("carried") }, Summary: func() *ledger.Summary { return own },
+			Leading: func() bool { return true }, Name: w.Net.Name, Wake: func() {}, Log: slog.New(slog.DiscardHandler),
+		}}
+		_, err := w.carry(w.OpenVault(Near), m)
+		w.Must(err)
+		f.Look()
+		sim.Run(ms)
+		var witness carried.Witness
+		witness.Hear(Third, &status.Peer{Asked: f.Asked(own)}, giver)
+		if replaced {
+			_, err := w.carry(other.OpenVault(Near), m)
+			w.Must(err)
+		}
+		f.Hear(Near, &status.Peer{Vouched: witness.Answers(giver)}, own)
+		sim.Run(ms)
+		pieces := f.Take(0, 1<<20)
+		w.Require(len(pieces) == 0 == replaced && f.Trouble() == nil, "replaced: %t; it offers %d pieces, and its trouble is %v", replaced, len(pieces), f.Trouble())
+	}
 }
 
 func TestADamagedCopyIsCarriedAgain(t *testing.T) {

@@ -39,7 +39,9 @@ var ErrNoHistory = errors.New("it has too little history to be worth carrying")
 // contents describes a copy.
 type contents struct {
 	// ends has each stream's last whole block that was final at the copy's outpost.
-	ends     []status.Chain
+	ends []status.Chain
+	// home is the copy's outpost.
+	home     entry.Outpost
 	streams  int
 	manifest []byte
 	// written tells a copy from an earlier one of the same history, which may have been damaged.
@@ -47,7 +49,7 @@ type contents struct {
 }
 
 func (c *contents) append(dst []byte) []byte {
-	return wire.Bytes(wire.Uint(status.AppendChains(dst, c.ends), c.streams), c.manifest)
+	return wire.Bytes(wire.Uint(wire.Uint(status.AppendChains(dst, c.ends), c.home), c.streams), c.manifest)
 }
 
 func readContents(files vfs.FS, dir string) (*contents, error) {
@@ -61,12 +63,21 @@ func readContents(files vfs.FS, dir string) (*contents, error) {
 		return nil, err
 	}
 	r := wire.Reader{Rest: data}
-	c := &contents{ends: status.ReadChains(&r), streams: int(r.Below(entry.MaxOutposts + 1)), manifest: r.Bytes(), written: info.ModTime()}
+	c := &contents{
+		ends: status.ReadChains(&r), home: entry.Outpost(r.Below(entry.MaxOutposts)), streams: int(r.Below(entry.MaxOutposts + 1)),
+		manifest: r.Bytes(), written: info.ModTime(),
+	}
 	return c, r.Close()
 }
 
+// inPlace reports whether dir still has this copy. If so, all that has been read from there was of this copy.
+func (c *contents) inPlace(files vfs.FS, dir string) bool {
+	info, err := files.Stat(files.PathJoin(dir, contentsName))
+	return err == nil && info.ModTime().Equal(c.written)
+}
+
 func (c *contents) open(files vfs.FS, dir string) (*streamstore.Store, error) {
-	return streamstore.Inspect(files, dir, streamstore.Options{Streams: c.streams, CacheBlocks: cacheBlocks}, c.manifest)
+	return streamstore.Inspect(files, dir, streamstore.Options{Home: c.home, Streams: c.streams, CacheBlocks: cacheBlocks}, c.manifest)
 }
 
 // Take puts the final history of a vault's newest snapshot in dir, in place of any earlier copy, and gives the number of entries.
@@ -115,11 +126,11 @@ func (f syncedOnClose) Close() error { return errors.Join(f.Sync(), f.File.Close
 
 // seal hashes the streams that have been laid in dir, and writes their contents.
 func seal(ctx context.Context, state []byte, files vfs.FS, dir string, parallel func(n int, f func(i int))) (entries uint64, err error) {
-	manifest, final, err := ledger.FinalStreams(state)
+	home, manifest, final, err := ledger.FinalStreams(state)
 	if err != nil {
 		return 0, err
 	}
-	c := contents{streams: len(final), manifest: manifest}
+	c := contents{home: home, streams: len(final), manifest: manifest}
 	store, err := c.open(files, dir)
 	if err != nil {
 		return 0, err

@@ -67,7 +67,7 @@ func (f *Feeder) Look() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.loop == nil {
-		if _, err := f.FS.Stat(f.FS.PathJoin(f.Dir, contentsName)); err != nil {
+		if _, err := f.FS.Stat(f.FS.PathJoin(f.Dir, contentsName)); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return
 		}
 		f.loop = f.NewLoop()
@@ -212,6 +212,10 @@ func (f *Feeder) read() {
 	}
 	for i, lastClosing := f.choose(s); i >= 0; i, lastClosing = f.choose(s) {
 		piece, err := f.piece(i)
+		if !f.copy.inPlace(f.FS, f.Dir) { // the piece may be of a copy that nobody has hashed or confirmed
+			f.follow(nil, nil)
+			return
+		}
 		f.mu.Lock()
 		if err != nil {
 			f.trouble = err

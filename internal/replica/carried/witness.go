@@ -34,7 +34,7 @@ func (w *Witness) Hear(from entry.Outpost, peer *status.Peer, s *ledger.Summary)
 		var err error
 		if i := slices.IndexFunc(known, c.SamePlace); i >= 0 {
 			c = known[i]
-		} else if c.Hash, err = s.View.Chain(c.Stream, c.Count); err != nil {
+		} else if c.Hash, err = s.View.Fingerprint(c.Stream, c.Count); err != nil {
 			continue
 		}
 		answers = append(answers, c)

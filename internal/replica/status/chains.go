@@ -5,7 +5,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// Chain is a stream's whole chained hash at a count.
+// Chain is a stream's streamstore.View.Fingerprint at a count.
 type Chain struct {
 	Stream entry.Outpost
 	Count  entry.Number

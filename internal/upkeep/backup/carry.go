@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/carried"
 	"meridian.example/meridian/internal/replica/folder"
@@ -22,6 +20,9 @@ type Carried struct {
 
 // Carry gives a replica the final history of a vault or a backup of any outpost of its network.
 func Carry(ctx context.Context, r *folder.Replica, location string) (*Carried, error) {
+	if err := r.CheckMounted(); err != nil { // with a copy in it, the folder beneath would no longer look empty
+		return nil, err
+	}
 	store, err := vault.At(location)
 	if err != nil {
 		return nil, err
@@ -40,7 +41,7 @@ func Carry(ctx context.Context, r *folder.Replica, location string) (*Carried, e
 	threads := loop.NewReal()
 	defer threads.Stop()
 	v.Parallel = threads.Parallel
-	entries, err := carried.Take(ctx, v, vfs.Default, filepath.Join(r.DataDir, carried.Folder), threads.Parallel)
+	entries, err := carried.Take(ctx, v, folder.InheritingFS(), filepath.Join(r.DataDir, carried.Folder), threads.Parallel)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
