@@ -97,3 +97,9 @@ We suspected that more commands made things worse on such machines, and ran thre
 | The old one | 9.4 at 3%; 22.6 at 27%; 11.6 at 28% |
 | Three commands in a commit's time | 17.5 at 48%; 17.8 at 38%; 6.5 at 5% |
 | Eight, as chosen | 10.9 at 6%; 7.0 at 4%; 6.2 at 10% |
+
+## The review
+
+Another model read the rules for early commits and reads, and found no fault. It went through even numbers of voters, changes of members, takeovers, wiped and old disks, and a fellow replica of the sixth release.
+Two things that safety rests on are easy to miss. A follower's log is published only after its witness has recorded it, so its own disk counts no sooner than its answer would.
+And Raft's output is handled after each message, so the term can't change between a read's confirmation and the choice of its index. To handle several messages at once, `readIndex` would need the term of the confirmation.

@@ -31,3 +31,8 @@ These were weighed on paper, and none was built.
 | Decide the closing beside the backlog, and not after it | One round trip, or about 45 minutes | The closer rehearses the backlog to find covers, and then holds all that the lost outpost may have shown. Skipping that is sound only if one outpost is lost, its copy has every kept entry, and no survivor relied on more. That is a second way through the closing, for its model and its storms |
 
 All three shorten the end of a wait that has lasted for the rest of the blackout, which may be weeks. [Buildings](../docs/buildings.md) remove that wait whole, so the effort went there.
+
+## The review
+
+Another model checked the argument, and it holds for reads: the two runs can't be told apart, and the promise covers restores. It doesn't show that payments must wait. That is the second option above, and a choice.
+An operator who knew when the site was destroyed could also give a lower bound, but a wrong word would then take back what was final.
