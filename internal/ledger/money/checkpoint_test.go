@@ -37,8 +37,6 @@ type bank struct {
 	want   map[entry.Account]plain
 }
 
-func newBank(t *testing.T) *bank { return newBankIn(t, formats.V6) }
-
 func newBankIn(t *testing.T, format formats.Format) *bank {
 	b := &bank{T: t, format: format, fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), want: map[entry.Account]plain{}}
 	b.Accounts, b.folder = b.load(b.fs, nil)
@@ -82,8 +80,9 @@ func (b *bank) step(ids []entry.Account) {
 	}
 	var pended, settled []history.Flow
 	for _, id := range ids {
-		f, p := history.Flow{Account: id, Out: total(), RemoteIn: total()}, b.want[id]
-		f.In = f.RemoteIn.Plus(total())
+		f, p := history.Flow{Account: id, RemoteIn: total()}, b.want[id]
+		f.Out = f.RemoteIn.Plus(total())
+		f.In = f.Out.Plus(entry.Total{Lo: b.random.Uint64N(1000)}) // an overdraft would stop the replica
 		if pended = append(pended, f); b.random.IntN(2) == 0 {
 			p.in, p.out = p.in.Plus(f.In), p.out.Plus(f.Out)
 		} else if settled, p.final, p.credits = append(settled, f), p.final+f.Net(), p.credits.Plus(f.RemoteIn); id.Home() == 0 {
@@ -136,17 +135,22 @@ func (b *bank) save(meanwhile func()) (manifest []byte, files []disk.File) {
 func TestCheckpointsKeepEveryAccount(t *testing.T) {
 	longtest.Slow(t)
 	const count = 150_000
-	for name, number := range map[string]func(b *bank, i int) uint32{
-		"dense":               func(_ *bank, i int) uint32 { return uint32(i) },
-		"scattered":           func(b *bank, i int) uint32 { return uint32(20*i + b.random.IntN(20)) },
-		"scattered, in chaos": func(b *bank, _ int) uint32 { return b.random.Uint32N(entry.MaxAccountNumber) },
+	scattered := func(b *bank, i int) uint32 { return uint32(20*i + b.random.IntN(20)) }
+	for name, c := range map[string]struct {
+		format formats.Format
+		number func(b *bank, i int) uint32
+	}{
+		"dense":                  {formats.V7, func(_ *bank, i int) uint32 { return uint32(i) }},
+		"scattered":              {formats.V7, scattered},
+		"scattered, in format 6": {formats.V6, scattered},
+		"scattered, in chaos":    {formats.V7, func(b *bank, _ int) uint32 { return b.random.Uint32N(entry.MaxAccountNumber) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newBank(t)
+			b := newBankIn(t, c.format)
 			open := func(n int) {
 				for range n {
-					b.open(entry.NewAccount(entry.Outpost(len(b.ids)/1000%2), 1+number(b, len(b.ids))))
+					b.open(entry.NewAccount(entry.Outpost(len(b.ids)/1000%2), 1+c.number(b, len(b.ids))))
 				}
 			}
 			open(count)
@@ -170,7 +174,7 @@ func TestCheckpointsKeepEveryAccount(t *testing.T) {
 }
 
 func TestCheckpointsCostByWhatChanged(t *testing.T) {
-	b := newBank(t)
+	b := newBankIn(t, formats.V7)
 	for i := range uint32(400_000) {
 		b.open(entry.NewAccount(0, 1+i))
 	}
