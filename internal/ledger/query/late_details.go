@@ -130,12 +130,13 @@ func (f *lateFeed) owe(at *moment, debts owed, page *Page) (err error) {
 			pending[row.Outpost] = append(pending[row.Outpost], entry.Range{First: row.Number, Last: row.Number})
 		}
 	}
-	for i, credits := range pending {
-		if credits == nil {
+	for i, numbers := range pending {
+		if numbers == nil {
 			continue
 		}
 		s := entry.Outpost(i)
-		settled, readable := at.details.Settled(s), at.view.Readable(s)
+		credits, settled, readable := spans.Of(numbers...), at.details.Settled(s), at.view.Readable(s)
+		var whole entry.Number
 		debts.add(s, credits, func(between entry.Range) bool {
 			switch {
 			case settled.CountIn(between) > 0:
@@ -145,18 +146,30 @@ func (f *lateFeed) owe(at *moment, debts owed, page *Page) (err error) {
 			case !readable.Covers(between):
 				return false
 			}
-			// An account's feed may have passed over a credit, which was dated or lay in a gap.
-			for posting, failed := range at.view.Postings(s, f.account, between, false) {
-				if swept++; failed != nil || posting.Entry.Extras.Detailed() || swept > sweptPerPage {
-					err = cmp.Or(err, failed)
-					return false
-				}
+			if between.Last > whole && err == nil {
+				whole, err = f.wholeFrom(at, s, between.First, credits, &swept)
 			}
-			return true
+			return between.Last <= whole
 		})
 	}
 	debts.bound()
 	return err
+}
+
+// wholeFrom gives the number up to which, from first on, the account has no entries with details but a page's credits.
+// Its feed may have passed over one that was dated, or that lay in a gap. One search serves many credits, since each takes 50 µs to begin.
+func (f *lateFeed) wholeFrom(at *moment, s entry.Outpost, first entry.Number, credits spans.Set, swept *int) (entry.Number, error) {
+	last := credits[len(credits)-1].Last
+	for posting, err := range at.view.Postings(s, f.account, entry.Range{First: first, Last: last}, false) {
+		if err != nil {
+			return 0, err
+		}
+		n := posting.Number
+		if *swept++; *swept > sweptPerPage || posting.Entry.Extras.Detailed() && !credits.Covers(entry.Range{First: n, Last: n}) {
+			return n - 1, nil
+		}
+	}
+	return last, nil
 }
 
 // findLate adds the feed's credits with details in a range of held or early entries to LateDetails, and says up to which number it has come.

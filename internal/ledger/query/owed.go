@@ -55,9 +55,9 @@ func cutOwed(cursor []byte) (o owed, rest []byte) {
 }
 
 // add takes in some credits of a stream. It also takes in the numbers between each and the range before it, if mayJoin passes
-// them, so that a backlog needs only one range.
-func (o owed) add(s entry.Outpost, credits []entry.Range, mayJoin func(between entry.Range) bool) {
-	fresh, all := spans.Of(credits...).Minus(o[s]), o[s].With(credits...)
+// them, so that a backlog needs only one range. mayJoin is asked in rising order.
+func (o owed) add(s entry.Outpost, credits spans.Set, mayJoin func(between entry.Range) bool) {
+	fresh, all := credits.Minus(o[s]), o[s].With(credits...)
 	var joins []entry.Range
 	for i := 1; i < len(all); i++ {
 		between := entry.Range{First: all[i-1].Last + 1, Last: all[i].First - 1}
