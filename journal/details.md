@@ -113,6 +113,8 @@ On real processes these held: a blackout with a relay and failovers, restores of
 
 Two invoices of one amount that differ only in their end-to-end ids look like duplicates to a sheet. That was kept: a pain.001 file that is made again may have new ids, and the sixth release stopped it.
 
+The first fix for an account's feed searched between each two credits, which took a page of 1,000 from 2 ms to 50. One search for the page takes it to between 2 and 5.
+
 The simulator had not noticed the two faults of feeds, since it asked only that late details come. It now also refuses those that are not owed, and with the old growth of ranges that fails 1 seed of 8.
 
 **The coder is still one thread.** Only sources could be coded side by side, since a page's end depends on every record before it, and most of an outpost's payments have one source.
