@@ -37,7 +37,14 @@ func expectMiss(t *testing.T, name string, flags ...string) {
 
 func TestAShortOutageNearTheEndOfABacklogCostsLittle(t *testing.T) {
 	t.Parallel()
-	runFull(t, "TestFullOutage/narrow/for=2m0s/forward/before=30m0s")
+	out := runFull(t, "TestFullOutage/narrow/for=2m0s/forward/before=30m0s")
+	found := regexp.MustCompile(`costs (\S+) min`).FindStringSubmatch(out)
+	if found == nil {
+		t.Fatal("it gave no cost")
+	}
+	if cost, err := time.ParseDuration(found[1] + "m"); err != nil || cost > 5*time.Minute {
+		t.Errorf("it costs %s minutes, want at most 5", found[1])
+	}
 }
 
 func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.T) {
@@ -99,5 +106,6 @@ func TestALesserLinkAloneReachesAMuteOutpostWithoutDelay(t *testing.T) {
 	c := onlyCeresReturns
 	c.during = func(w *world) { w.model(mars, ceres).Weather.Dark = true }
 	o := c.run(t)
-	atMost(t, "catch-up", o.took, scale(o.trueFloor, 2))
+	t.Log(o)
+	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.7)) // 1.5 is what the same link is allowed with reports
 }

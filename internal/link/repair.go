@@ -28,8 +28,9 @@ type repairLane struct {
 	backlog  backlog // of entries
 	parcels  backlog
 	sheaf    *sentSheaf // or nil
-	lesser   bool       // a better link may be sending most of a backlog that is too large to weave whole
-	woven    bool       // most of the backlog is, so its groups get more shards of their own
+	alone    aloneLap
+	lesser   bool // a better link may be sending most of a backlog that is too large to weave whole
+	woven    bool // most of the backlog is, so its groups get more shards of their own
 	timeline timeline
 	forecast policy.Forecast
 
@@ -264,6 +265,7 @@ func (r *repairLane) enqueue(st *pace.Job, g *sentGroup, choice policy.Choice, f
 	r.countRun(g, choice, +1)
 	r.share(g, choice.Reason, st.Shards())
 	r.shareWithSheaf(g, choice.Reason, st.Shards())
+	r.alone.count(g, st.Shards())
 	if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
 		r.widenAim(st)
 	}

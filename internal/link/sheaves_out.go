@@ -288,6 +288,9 @@ func (r *repairLane) chooseInSilence(link policy.Link, now time.Duration) (*sent
 			return g, policy.Choice{Reason: policy.Needed, Shards: min(int(math.Ceil(whole/outsideSteps)), link.Run)}
 		}
 	}
+	if g, c := r.alone.next(r.backlog.groups, &link); g != nil {
+		return g, c
+	}
 	return nil, policy.Choice{Reason: policy.Needed, Shards: link.Run}
 }
 

@@ -46,6 +46,7 @@ type outcome struct {
 	standstill time.Duration
 	rhythmic   bool
 	longest    time.Duration // of all standstills, from the start
+	lit        time.Duration // the longest of all, counting only the time in which the link was lit
 	lag        time.Duration // the mean time by which a group is in order later than at the floor
 }
 
@@ -65,6 +66,7 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 		sparing bool
 		moved   time.Duration
 		lastIn  time.Duration
+		litFor  time.Duration
 	)
 	for range groupCount {
 		groups = append(groups, &Group{Lacks: groupSize})
@@ -116,9 +118,13 @@ func (w weather) catchUp(r *rand.Rand) (o outcome) {
 		if uncarried -= arrives * perSecond; uncarried <= 0 {
 			o.floor = cmp.Or(o.floor, now+light)
 		}
+		if arrives > 0 {
+			litFor += time.Second
+		}
 		for ; inOrder < groupCount && lacks[inOrder] == 0; inOrder++ {
 			o.standstill, moved = max(o.standstill, now-moved), now
 			o.longest, lastIn = max(o.longest, now-lastIn), now
+			o.lit, litFor = max(o.lit, litFor), 0
 		}
 		o.took = now + light
 		o.lag += time.Duration((1 - float64(inOrder)/groupCount - max(uncarried, 0)/(groupCount*groupSize)) * float64(time.Second))
@@ -181,8 +187,8 @@ func TestUnforeseenOutagesHoldUpFinalityNoLongerThanTheyMust(t *testing.T) {
 	const lit, dark, irregular = 30 * time.Minute, 14 * time.Minute, 0.7
 	r := rand.New(rand.NewPCG(0, 0))
 	o := weather{flapping(lit, dark, irregular, r), true}.catchUp(r)
-	t.Logf("finality stood still for %v, and its mean lag was %v", o.standstill, o.lag)
-	if o.standstill > 2*light+dark*17/10+light/3 || o.lag > 38*time.Minute {
+	t.Logf("finality stood still for %v, for %v on a lit link, and its mean lag was %v", o.standstill, o.lit, o.lag)
+	if o.lit > 2*light || o.standstill > 2*light+dark*17/10+light/3 || o.lag > 38*time.Minute {
 		t.Error("that is too long")
 	}
 }

@@ -2,6 +2,7 @@ package sheaf
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	recordHead = group.NameBytes + 2
 	// maxListBytes holds the names of MaxMembers.
 	maxListBytes = 32 << 10
+	// A pile is left behind once another has had a shard this much later than its last. Two that arrive together never are.
+	leftBehind = 10 * time.Minute
 )
 
 // Pile is the parity that has come of one sheaf.
@@ -145,7 +148,7 @@ func (s *Store) Add(place group.Place, shard []byte, now time.Duration) {
 	i := slices.IndexFunc(s.Piles, func(p *Pile) bool { return p.hash == place.Hash && p.shardSize == len(shard) })
 	if i < 0 {
 		if len(s.Piles) == MaxPiles {
-			s.drop(slices.MinFunc(s.Piles, func(a, b *Pile) int { return int(a.Touched - b.Touched) }))
+			s.drop(slices.MinFunc(s.Piles, byTouch))
 		}
 		i, s.Piles = len(s.Piles), append(s.Piles, &Pile{hash: place.Hash, shardSize: len(shard)})
 	}
@@ -155,10 +158,10 @@ func (s *Store) Add(place group.Place, shard []byte, now time.Duration) {
 	}
 }
 
-// Flush writes what was added. It drops the smallest piles until the rest fit in limit bytes, and any that it can't write.
+// Flush writes what was added. It drops piles until the rest fit in limit bytes, and any that it can't write.
 func (s *Store) Flush(limit int64) (err error) {
 	for len(s.Piles) > 0 && s.Bytes() > limit {
-		s.drop(slices.MinFunc(s.Piles, func(a, b *Pile) int { return a.Parity - b.Parity }))
+		s.drop(s.leastUseful())
 	}
 	s.Drop(func(p *Pile) bool {
 		failed := s.write(p)
@@ -167,6 +170,20 @@ func (s *Store) Flush(limit int64) (err error) {
 	})
 	return err
 }
+
+// leastUseful is the smallest pile that has been left behind, or else the smallest. A sheaf that was replaced must not keep out its successor.
+func (s *Store) leastUseful() *Pile {
+	latest := slices.MaxFunc(s.Piles, byTouch).Touched
+	rank := func(p *Pile) int {
+		if p.decoding == nil && p.Touched < latest-leftBehind {
+			return p.Parity - MaxShards
+		}
+		return p.Parity
+	}
+	return slices.MinFunc(s.Piles, func(a, b *Pile) int { return rank(a) - rank(b) })
+}
+
+func byTouch(a, b *Pile) int { return cmp.Compare(a.Touched, b.Touched) }
 
 func (s *Store) write(p *Pile) error {
 	if len(p.unwritten) == 0 {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -193,5 +194,23 @@ func TestAPileBeyondTheLimitIsDropped(t *testing.T) {
 	}
 	if _ = store.Flush(store.Bytes() - 1); len(store.Piles) > 0 {
 		t.Errorf("it keeps %d bytes", store.Bytes())
+	}
+}
+
+func TestAPileThatHasStoppedGrowingMakesRoomForOneThatArrives(t *testing.T) {
+	old, next, store, random := maker(t, 1, 0), maker(t, 2, 0), Open(vfs.NewMem(), "in", 0), rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		deliver(t, store, random, old)
+	}
+	room := store.Bytes() * 3 / 2
+	for range 100 {
+		data, places, _ := next.Shards(16, new([]byte))
+		for i, place := range places {
+			store.Add(place, data[i*shardSize:][:shardSize], time.Hour)
+		}
+		_ = store.Flush(room)
+	}
+	if p := store.Piles[len(store.Piles)-1]; p.hash != next.Sheaf.Hash || p.Parity < 1500 {
+		t.Errorf("the last of %d piles has %d shards", len(store.Piles), p.Parity)
 	}
 }
