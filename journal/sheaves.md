@@ -78,6 +78,17 @@ The first is a real trade-off, and the tests hold the standstill. Whoever values
 - **A pile with no list of members can go after 5 minutes.** On a link with a rhythm the list takes several cycles to come, so every pile was dropped, and two seeds of eight lost 6 and 8 points.
 - **Once a sheaf has begun on an erratic link, top-ups should stop.** It changed nothing: 1.29 either way.
 
+## Review
+
+Another model reviewed this.
+
+- **A mute Mars could wait for ever.** In silence a lesser link gave the sheaf's members no share. With no room for the sheaf at Mars, or 12 wrong bytes in Ceres's copy, a catch-up had not ended after 38 times its floor.
+  The members now get a sixteenth, one after another. Both cases end at 20 times the floor, and two mute catch-ups whose sheaves decode take 1% longer (one seed each, on links of a sixteenth).
+  A larger share would end sooner. But while Earth's link is lit too, the share repeats what Earth sends.
+- **A replaced sheaf kept out its successor.** On a tight disk the smallest pile went first, which was always the one that was arriving.
+- These held in the link simulation: a failover at one of the three outposts in every light time, and shards with random names and bytes, some under a true sheaf's hash. Those cost time, and caused no fork.
+- A pile whose members are never all committed, as when it comes after a restore that cut them, stays until later piles push it out.
+
 ## What is left
 
 - Random spells miss their target of 1.10, 1.20. Repeats of late groups and copies of live entries each take about 8% of the link.
