@@ -87,6 +87,8 @@ Another model reviewed this.
   A larger share would end sooner. But while Earth's link is lit too, the share repeats what Earth sends.
 - **A replaced sheaf kept out its successor.** On a tight disk the smallest pile went first, which was always the one that was arriving.
 - These held in the link simulation: a failover at one of the three outposts in every light time, and shards with random names and bytes, some under a true sheaf's hash. Those cost time, and caused no fork.
+- On real processes, a backlog of 300,000 payments with memos began on 09e19816. Mars's last replica was upgraded during the catch-up, and its leader was then killed. No sheaf was made before that upgrade, one decoded after it, and all histories had one hash. So did a mute Mars with only Ceres's link.
+- With only Ceres's link lit, a mute Mars gets none of Earth's new details, with sheaves or without. Earth can't know that Ceres would get them through.
 - A pile whose members are never all committed, as when it comes after a restore that cut them, stays until later piles push it out.
 
 ## What is left
