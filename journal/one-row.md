@@ -112,6 +112,26 @@ The simulator's tests of advices and of credit on arrival ran in format 6, befor
 **One bug got as far as the simulator.** Finishing an installation skipped the shards that had no moves, without marking them. A checkpoint that was saved two steps late then found later moves in that space, and added them again.
 `money.TestALateCheckpointInstallsNothingTwice` fails without the fix.
 
+### The review
+
+Another model read the code and ran it on real processes.
+
+**It found one bug, by reading.** A cut assumed that nobody was installing. But nothing waits for the spare thread that a step wakes, so that thread can first run once the next step is in effect.
+A shard that was half installed at the cut then missed the frozen credits, and the replica stopped with "an account's credits have changed in memory". By the code, a shard could also be left out of the snapshot unnoticed.
+The simulator has no spare threads, and the test of checkpoints beside an installer had been changed to start it after the cut. A cut now waits for the shards that are under way.
+`money.TestACheckpointIsWholeThoughAThreadIsInstalling` failed 20 times of 20 before, and passed 20 after.
+
+These held, with 40,000 or 80,000 wages to half dense and half scattered numbers, while their payees spent. In each run `verify` passed, and about 110 balances matched sums that were kept outside.
+
+| Network | What happened in the catch-ups |
+|---|---|
+| 09e19816 and the new program as fellow replicas and as neighbours. Eight runs: four with each rule of credit, and one with the race detector | Dated payments, killed followers and leaders, and in six runs each program opening the other's data. In five, Mars rose to format 7 in mid catch-up, and two of those showed an advice in force across the rise |
+| All new, with the race detector | A hold on advised money, a join, both changes of the rule of credit, two killed replicas, and a restore of Mars from before the wages |
+
+After a second, short blackout on a link of 12 kbit/s, the last account got no advice before its entries came. A network of only 09e19816 did the same.
+
+Totals beyond 64 bits and false advices were checked only by reading and by the existing tests. `sim.TestRecentAdvicesCountEachCreditOnceThroughRestarts` is new, since no simulated advice had been large enough to have a recent one.
+
 ## What is left
 
 - **These still work account by account on the apply loop:** other outposts' openings, withdrawing advices in a closing, and a chunk's news for accounts that have later credits or a withdrawn advice. So does all of a step before format 7.

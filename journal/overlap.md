@@ -88,6 +88,9 @@ Each of these verified, on five cores of an overloaded host, so their times say 
 
 The last two builds also had the finer sharing of threads, below.
 
+A second model's [review](one-row.md#the-review) ran both changes beside 09e19816, and found no fault in them. It added two tests to the simulator, and each fails with its change switched off:
+`TestDeliveriesShareASlowCommitAndOutlastTheirLeader` and `TestEveryReplicaTakesTheLowestStampsFirst`.
+
 ## What lost
 
 | Design | Result |
