@@ -100,6 +100,6 @@ We suspected that more commands made things worse on such machines, and ran thre
 
 ## The review
 
-Another model read the rules for early commits and reads, and found no fault. It went through even numbers of voters, changes of members, takeovers, wiped and old disks, and a fellow replica of the sixth release.
+Another model read the rules for early commits and reads, and found no fault in them. Its fresh seeds found [a vote that stayed split](elections.md#a-vote-that-stayed-split). It went through even numbers of voters, changes of members, takeovers, wiped and old disks, and a fellow replica of the sixth release.
 Two things that safety rests on are easy to miss. A follower's log is published only after its witness has recorded it, so its own disk counts no sooner than its answer would.
 And Raft's output is handled after each message, so the term can't change between a read's confirmation and the choice of its index. To handle several messages at once, `readIndex` would need the term of the confirmation.

@@ -28,3 +28,9 @@ even busier machine (`BenchmarkIdle`).
 
 A leader with a hung disk keeps sending heartbeats, since they don't wait for the disk, and applies
 nothing. It hands over once its log loop counts as stuck. [sick-machines.md](sick-machines.md) covers that, and every other leader that is alive but sick.
+
+## A vote that stayed split
+
+A review's fresh seed found this. Four replicas were 20 ms apart each way, and one was wiped, so the other three all had to agree. Two campaigned 12 ms apart, which is less than their trip.
+Each then waited just as long as the other, so every later round split too. From the third round on, the wait now grows a little with the slot. That seed elects a leader in its fourth round (`TestDistantCandidatesDoNotSplitTheVoteForEver`).
+A random wait would do as well, but would change the run of every seed that has an election.

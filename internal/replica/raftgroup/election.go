@@ -71,7 +71,11 @@ func (r *replica) observe(m *pb.Message) {
 
 func (r *replica) awaitVotes() {
 	e := &r.election
-	e.wait(silentTicks << e.backoff)
+	ticks := silentTicks << e.backoff
+	if e.backoff > 1 { // distant candidates that wait alike would split the vote for ever, since a turn is shorter than their trip
+		ticks += ticks * int(r.g.config.Slot) / 32
+	}
+	e.wait(ticks)
 	e.backoff = min(e.backoff+1, maxBackoff)
 }
 

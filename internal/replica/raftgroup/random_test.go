@@ -55,6 +55,13 @@ func TestRandomFaultsAmongAnEvenNumber(t *testing.T) {
 	}
 }
 
+// The three that are left of four all have to agree, and two of them campaign within a trip of each other.
+func TestDistantCandidatesDoNotSplitTheVoteForEver(t *testing.T) {
+	c := newCluster(t, 771017, 4)
+	c.distance = 20 * ms
+	storm(c)
+}
+
 // Two rebooted replicas each leap, and one has missed the other's promotion.
 func TestReplicasThatHaveEachLeaptElectALeader(t *testing.T) { runStorm(t, 1213) }
 
