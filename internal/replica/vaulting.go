@@ -197,7 +197,7 @@ func (v *vaulting) View() vault.View {
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Filling: g.Holders.Filling != 0,
-		Takeovers: g.Takeovers,
+		Takeovers: g.Takeovers, Aborted: g.Aborted,
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

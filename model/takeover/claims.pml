@@ -173,7 +173,7 @@ inline voidClaim(a) {
 	STEP(CAN_LEAVE(p, a) -> leave(p, a)) \
 	STEP(CAN_STORE(p, a) -> store(p, a)) \
 	STEP(CAN_ABORT(p, a) -> abort(p, a)) \
-	STEP(disk[p].attempt == a && disk[p].phase == ABORTED && try[a].voided && proc[p].trust != GONE -> \
+	STEP(disk[p].attempt == a && disk[p].phase == ABORTED && (try[a].voided || hasty) && proc[p].trust != GONE -> \
 		disk[p].attempt = 0; disk[p].phase = TAKING_PART; SAY(p)("returns\n"))
 
 #define VAULT(a) \

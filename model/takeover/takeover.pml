@@ -61,7 +61,7 @@ byte vaults;   /* how many more times the vault may be replaced by an empty one 
 bool emptied;  /* nothing has been shipped to it since */
 #define ANSWERS (!emptied || !RULE(EMPTY_IS_SILENT))
 bool begun;
-hidden byte goal, finishes, leaders;
+hidden byte goal, finishes, leaders, hasty;
 
 #include "group.pml"
 #include "claims.pml"
@@ -91,7 +91,7 @@ inline begin() {
 		now.wipes = readNumber("wipes", 0), now.moves = readNumber("moves", 0), now.ships = readNumber("ships", 0);
 		now.vaults = readNumber("vaults", 0), now.aborts = readNumber("aborts", 0), now.losses = readNumber("losses", 0);
 		three = readNumber("three", 0), vouches = readNumber("vouch", 0), word = readNumber("word", 0);
-		goal = readNumber("goal", 0), finishes = readNumber("finishes", 0);
+		goal = readNumber("goal", 0), finishes = readNumber("finishes", 0), hasty = readNumber("hasty", 0);
 	}
 	entry[0].path = 1;
 	for (i : 0 .. N - 1) {

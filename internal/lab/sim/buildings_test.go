@@ -221,6 +221,29 @@ func TestAClaimReachesAVaultThatWasAwayOrIsNew(t *testing.T) {
 	}
 }
 
+// The first attempt's claim is still in the vault when that returns, since the operator aborted without it.
+func TestAPairIsNotHaltedByItsOwnAbortedClaim(t *testing.T) {
+	w, a, b := splitWorld(t)
+	each(b, (*Machine).CutPower)
+	w.Sim.Run(time.Second)
+	writes := 0
+	w.Vaults[Near].onPut = func(name string) {
+		if strings.Contains(name, "takeovers/") && !strings.HasSuffix(name, "trial") {
+			if writes++; writes == len(a)+1 { // each survivor has asked before it left, so this is the claim
+				w.SpoilVault(Near, VaultUnreachable)
+			}
+		}
+	}
+	err := w.takeOver(takeover.Order{}, a...)
+	w.Require(strings.Contains(fmt.Sprint(err), "has not answered") && writes == len(a)+1, "after %d writes, it gave %v", writes, err)
+	w.Must(w.takeOver(takeover.Order{Abort: true, OnWord: true}, a...))
+	w.Must(w.takeOver(takeover.Order{OnWord: true}, a...))
+	w.Settle(Near)
+	w.SpoilVault(Near, VaultWell)
+	w.AwaitVault(Near)
+	w.Finish()
+}
+
 // HALT_IF_LOST.
 func TestAPairThatTookOverOnAFalseWordHalts(t *testing.T) {
 	w, a, b := splitWorld(t)
@@ -264,4 +287,35 @@ func TestThreeOfFourKeepWhatTheVaultHas(t *testing.T) {
 	why := a[0].Replica.Standing().Why
 	w.Require(w.Leader(Near) == nil && strings.Contains(why, "which these disks lack"), "a replica says: %s", why)
 	w.Finish()
+}
+
+// Both survivors were rebuilt and relied on the vault for the history, and the vault is lost with the other building's power.
+func TestTheOldPairBringsBackHistoryThatOnlyItHad(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	w := &aged{World: NewWorld(t, loop.NewSim(1), inBuildings(SmallNetwork(3, 1, func() time.Duration { return lightTime }), "aabb")), earlier: map[*Machine]int64{}}
+	w.makeFilesCold(stalledFill)
+	w.AddVaults()
+	w.begin().Watch()
+	for _, batches := range []int{15, 10, 8} {
+		w.batches = append(w.batches, w.age(Far, batches)...)
+	}
+	a, b := w.Outposts[Far][0].halves()
+	w.Await(time.Minute, "the vault to have the history", func() bool { return b[0].standing().Holders.Vault })
+	for _, m := range a {
+		w.rebuild(m)
+		w.Converge()
+		w.Require(m.standing().Lacking > 0, "%v lacks nothing", m)
+	}
+	each(b, (*Machine).CutPower)
+	w.NewVault(Far)
+	w.Must(w.takeOver(takeover.Order{OnWord: true}, a...))
+	w.Settle(Far)
+	old := w.attempt(one(w.oldRow(0)))
+	w.Require(old.lastErr != nil, "with no copy of its key, an old retry got %+v", old.Answers)
+	w.Await(2*time.Minute, "the alarm", func() bool { return a[0].Alarmed(status.AlarmHistory) })
+
+	each(b, (*Machine).Start)
+	w.Await(time.Minute, "the old pair to vote", func() bool { return w.isWhole(Far) })
+	w.finishWhole()
 }

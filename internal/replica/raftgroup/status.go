@@ -55,8 +55,9 @@ type Status struct {
 	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
 	Health []health.Verdict
-	// Takeovers are those that the group has finished (R27).
+	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
+	Aborted   []uint64
 	// Removed says that the replica is no longer a member.
 	Removed bool
 	// LogPaused says that the replica takes no entries, for lack of space.
@@ -121,7 +122,7 @@ func (g *Group) publish() {
 			}
 		}
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
-		if s.Takeovers = g.takeover.Record().Claims; g.takeover.pair != nil {
+		if s.Takeovers, s.Aborted = g.takeover.Record().Claims, g.takeover.aborted; g.takeover.pair != nil {
 			s.Takeovers = g.takeover.Record().Finished()
 		}
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)

@@ -27,6 +27,8 @@ type takingOver struct {
 	// recording says that a start is on its way to the vault, and unrecorded is why the last was not recorded.
 	recording  bool
 	unrecorded error
+	// aborted has the ticket of every attempt that this replica or a peer is known to have given up. It is never changed in place.
+	aborted []uint64
 }
 
 // errSuperseded is why a replica of the old group gives its disk up.
@@ -111,7 +113,7 @@ func (t *takingOver) advance() {
 func (t *takingOver) do(r *replica, s takeover.Step) {
 	g := t.g
 	if q := s.Ask; q != nil {
-		g.config.AmendVault(r.identity.lineage, q.Amendment, func(err error) {
+		t.amend(r, q.Amendment, func(err error) {
 			g.post(func() {
 				t.Answered(q, err)
 				t.advance()
@@ -136,9 +138,20 @@ func (t *takingOver) do(r *replica, s takeover.Step) {
 	})
 }
 
+// amend voids every aborted attempt first. An abort on the operator's word has not told the vault, where its claim would block both buildings.
+func (t *takingOver) amend(r *replica, a takeover.Amendment, done func(error)) {
+	aborted, change := t.aborted, a.Change
+	a.Change = func(register *takeover.Register) error {
+		register.Void(aborted...)
+		return change(register)
+	}
+	t.g.config.AmendVault(r.identity.lineage, a, done)
+}
+
 // follow has the replica count the members, and be in the circle and the term, that its record says.
 func (t *takingOver) follow(r *replica) {
 	g, record, was := t.g, t.Record(), r.members()
+	t.aborted = takeover.Union(t.aborted, record.Aborts)
 	if circle := record.Claims.Circle(); t.circle.Swap(circle) != circle {
 		clear(g.peers)
 	}
@@ -192,6 +205,7 @@ func (ms members) only(c takeover.Claim) members {
 // estranges sees each hello of the lineage first, and reports whether it is from another circle. Such a peer counts as unheard.
 func (t *takingOver) estranges(from network.Slot, h *hello) bool {
 	g := t.g
+	t.aborted = takeover.Union(t.aborted, h.takeovers.Aborts)
 	if g.replica == nil { // only the group that goes on can show that it has all that this disk does
 		return g.rejoin != nil && errors.Is(g.rejoin.cause, errSuperseded) && !h.takeovers.Supersedes(t.Record())
 	}
@@ -294,7 +308,7 @@ func (t *takingOver) recordStart(r *replica, s disktrust.Start) {
 		a.Reaching = &s.Furthest
 	}
 	t.recording = true
-	g.config.AmendVault(r.identity.lineage, a, func(err error) {
+	t.amend(r, a, func(err error) {
 		g.post(func() {
 			if t.unrecorded = err; err != nil {
 				g.after(takeover.AskAgain, func() { t.recording = false })

@@ -12,9 +12,16 @@ import (
 )
 
 // TestRandomTakeovers has an operator order and abort takeovers at either building, whatever else is wrong. All that is ever applied must be one history.
-func TestRandomTakeovers(t *testing.T) {
+func TestRandomTakeovers(t *testing.T) { randomTakeovers(t, *seeds/2, abort) }
+
+// TestRandomAbortsWithoutTheVault is the same, but no abort waits for the vault.
+func TestRandomAbortsWithoutTheVault(t *testing.T) {
+	randomTakeovers(t, *seeds/4, takeover.Order{Abort: true, OnWord: true})
+}
+
+func randomTakeovers(t *testing.T, count uint64, abort takeover.Order) {
 	longtest.Slow(t)
-	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := splitCluster(t, seed, []string{"aabb", "aabb", "aabb", "ab"}[seed%4])
@@ -27,7 +34,7 @@ func TestRandomTakeovers(t *testing.T) {
 				if n := c.nodes[c.rand.IntN(len(c.nodes))]; c.rand.IntN(3) == 0 {
 					s.strike(n)
 				} else {
-					s.operate(n)
+					s.operate(n, abort)
 				}
 			}
 			s.calm, c.loss, c.vault.silent = true, 0, false
@@ -50,7 +57,7 @@ func (s *faultRun) buildingAround(n *node) (inside, outside []*node) {
 	return inside, outside
 }
 
-func (s *faultRun) operate(n *node) {
+func (s *faultRun) operate(n *node, abort takeover.Order) {
 	inside, outside := s.buildingAround(n)
 	order := func(o takeover.Order, nodes ...*node) func() {
 		return func() {

@@ -464,3 +464,53 @@ func TestATakeoverIsFinishedAfterAPowerCutInAnyWrite(t *testing.T) {
 		}
 	}
 }
+
+// A claim has landed, the vault has fallen silent, and the operator aborts without it. Nobody has told the vault.
+func TestAnAbortWithoutTheVaultBlocksNobodyLater(t *testing.T) {
+	for name, later := range map[string]func(h *halves){
+		"power cut":      func(h *halves) { h.cutPower(h.nodes...); h.start(h.nodes...); h.converge() },
+		"same building":  func(h *halves) { h.cutPower(h.b...); h.mustTakeOver(h.a...) },
+		"other building": func(h *halves) { h.cutPower(h.a...); h.mustTakeOver(h.b...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inHalves(t, func(h *halves) {
+				h.halfway()
+				h.vault.silent = true
+				h.must(h.takeOver(takeover.Order{Abort: true, OnWord: true}, h.a...))
+				h.drop, h.intercept = nil, nil
+				h.converge()
+				h.require(len(h.vault.Claims) == 1, "the vault has %v", h.vault.Claims)
+				h.vault.silent = false
+				later(h)
+			})
+		})
+	}
+}
+
+// The operator may do without the vault for an abort, or for other survivors. That order fails, and the attempt must still wait.
+func TestAWordCoversOnlyTheOrderThatItCameWith(t *testing.T) {
+	for name, fail := range map[string]func(h *halves){
+		"abort": func(h *halves) {
+			h.cutPower(h.a...)
+			h.start(h.a...)
+			h.sim.Run(time.Second)
+			h.refuses(takeover.ErrNotCurrent, takeover.Order{Abort: true, OnWord: true}, h.a...)
+			h.vouch(h.a1)
+			h.vouch(h.a2)
+		},
+		"other survivors": func(h *halves) {
+			h.refuses(nil, onWord, h.a1)
+			h.refuses(nil, onWord, h.a2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inHalves(t, func(h *halves) {
+				h.connect(h.a, h.b)
+				h.vault.hold = func(_ *node, a takeover.Amendment, _ func()) bool { return a.Reaching != nil }
+				h.refuses(takeover.ErrSilent, plain, h.a...)
+				fail(h)
+				h.servesNothing(h.a...)
+			})
+		})
+	}
+}

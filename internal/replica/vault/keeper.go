@@ -52,8 +52,9 @@ type View struct {
 	Dropped bool
 	// Filling says that some replica has yet to fetch cold files.
 	Filling bool
-	// Takeovers are those that the group has finished (R27).
+	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
+	Aborted   []uint64
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.

@@ -63,18 +63,21 @@ func (e *evidence) reachedBy(last raftlog.Point, v *View) error {
 	return nil
 }
 
-// restate has the outpost's takeovers stand in the vault before anything is shipped. The vault may have been silent as the last
-// was made, or be new. If another takeover stands there instead, the outpost halts.
+// restate has the outpost's takeovers stand in the vault, and its aborted ones void, before anything is shipped. The vault may have been
+// silent at the time, or be new. If another takeover stands there instead, the outpost halts.
 func (s *shipper) restate(e *evidence, v *View) (ok bool) {
-	if len(v.Takeovers) == 0 {
+	if len(v.Takeovers) == 0 && len(v.Aborted) == 0 {
 		return true
 	}
 	errStands := errors.New("nothing to write")
 	err := e.vault.amend(v.Lineage, func(r *takeover.Register) error {
-		if r.Claims.BeginWith(v.Takeovers) { // a later claim may yet be voided, and if it isn't the marks will show that
-			return errStands
+		switch voided := r.Void(v.Aborted...); {
+		case !r.Claims.BeginWith(v.Takeovers):
+			return r.Stand(v.Takeovers)
+		case voided:
+			return nil
 		}
-		return r.Stand(v.Takeovers)
+		return errStands // a later claim may yet be voided, and if it isn't the marks will show that
 	})
 	switch {
 	case err == nil || errors.Is(err, errStands):

@@ -50,14 +50,24 @@ func (r *Register) Start(claims Claims, slot network.Slot, placement uint64) err
 	return err
 }
 
-// Void ends any claim with a ticket. That includes one which is still on its way to the vault.
-func (r *Register) Void(ticket uint64) {
-	if r.Claims.Last().hasAny(ticket) {
+// Void ends any claim with one of some tickets, even a claim that is still on its way to the vault. It reports whether any ticket was news.
+func (r *Register) Void(tickets ...uint64) (news bool) {
+	if r.Claims.Last().hasAny(tickets...) {
 		r.Claims = r.Claims[:len(r.Claims)-1]
 	}
-	if !slices.Contains(r.Voids, ticket) {
-		r.Voids = append(r.Voids, ticket)
+	had := len(r.Voids)
+	r.Voids = Union(r.Voids, tickets)
+	return len(r.Voids) > had
+}
+
+// Union adds the tickets that a list lacks. It never changes the list in place.
+func Union(list, tickets []uint64) []uint64 {
+	for _, ticket := range tickets {
+		if !slices.Contains(list, ticket) {
+			list = append(slices.Clip(list), ticket)
+		}
 	}
+	return list
 }
 
 // Amendment is a request to the vault.

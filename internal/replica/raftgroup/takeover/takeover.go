@@ -307,8 +307,10 @@ func (m *Machine) void(v *View) Step {
 // A vault that stays silent fails the order, and is asked again for as long as the attempt lasts.
 func (m *Machine) consult(v *View, about subject, a Amendment) (ask *Question, answered bool, refusal error) {
 	q := m.question
+	// An attempt outlasts an order that has failed, and must not go on under a word that was given for something else.
+	onWord := m.order.OnWord && (about.phase != Left || !m.order.Abort && m.order.Survivors == m.kept.Survivors)
 	switch {
-	case !v.HasVault && m.order.OnWord, !v.HasVault && about.phase == Aborted:
+	case !v.HasVault && onWord, !v.HasVault && about.phase == Aborted:
 		return nil, true, nil
 	case !v.HasVault:
 		m.End(fmt.Errorf("%w, since the outpost has none", ErrSilent))
@@ -318,7 +320,7 @@ func (m *Machine) consult(v *View, about subject, a Amendment) (ask *Question, a
 	case q.answered && (q.err == nil || errors.Is(q.err, ErrRefused)):
 		m.question = nil
 		return nil, true, q.err
-	case m.order.OnWord && (q.answered || v.Now-q.began >= wordPatience):
+	case onWord && (q.answered || v.Now-q.began >= wordPatience):
 		m.question = nil
 		return nil, true, nil
 	case q.answered:
