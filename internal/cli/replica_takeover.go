@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/client"
@@ -18,10 +19,10 @@ import (
 )
 
 type takeoverCommand struct {
-	Outpost  string  `arg:"" help:"Such as mars. In an outpost of two replicas, name the one that is left, as in mars/3."`
-	Building string  `placeholder:"NAME" help:"The building that is left."`
-	Abort    bool    `help:"Give up a takeover that has not finished, and return to the old group."`
-	Discard  *string `enum:"vault" placeholder:"vault" help:"Go on even if the vault doesn't answer, on your word that the other building is stopped for good and never took over."`
+	Outpost  string   `arg:"" help:"Such as mars. In an outpost of two replicas, name the one that is left, as in mars/3."`
+	Building string   `placeholder:"NAME" help:"The building that is left."`
+	Abort    bool     `help:"Give up a takeover that has not finished, and return to the old group."`
+	Discard  []string `enum:"vault,history" placeholder:"vault|history" help:"With vault, go on even if that doesn't answer, on your word that the other building is stopped for good and never took over. With history, remove the other building's replicas even if they have the only copies of some history."`
 	consent
 	timeoutFlag
 }
@@ -39,7 +40,7 @@ Example:
 }
 
 func (c *takeoverCommand) Run(ctx context.Context, env *Env) error {
-	order := members.Takeover{Discard: c.Discard != nil, Abort: c.Abort, DescribeDisk: describeDisk}
+	order := members.Takeover{Discard: slices.Contains(c.Discard, "vault"), DiscardHistory: slices.Contains(c.Discard, "history"), Abort: c.Abort, DescribeDisk: describeDisk}
 	if own, err := folder.Load(env.Dir); err == nil && !env.Remote() {
 		return c.runAtReplica(ctx, env, order, own)
 	}
@@ -64,7 +65,7 @@ func (c *takeoverCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return env.Print(result, func(w io.Writer) {
-		if writeTakenOver(w, result, f.Network.Name(order.Home)); !c.Abort && !f.Supervised() {
+		if writeTakenOver(w, result, f.Network.Name(order.Home)); !c.Abort && len(result.Needed) == 0 && !f.Supervised() {
 			fmt.Fprintf(w, "Copy %s to the outpost's receivers, and to the other outposts when you can. None needs a restart.\n", filepath.Join(f.Admin.Dir, folder.NetworkFile))
 		}
 	})
@@ -91,7 +92,7 @@ func (c *takeoverCommand) runAtReplica(ctx context.Context, env *Env, order memb
 		return err
 	}
 	return env.Print(result, func(w io.Writer) {
-		if writeTakenOver(w, result, own.Network.Name(own.Home)); !c.Abort {
+		if writeTakenOver(w, result, own.Network.Name(own.Home)); !c.Abort && len(result.Needed) == 0 {
 			fmt.Fprintln(w, "Before that, run this command again with the admin folder, which brings its network file up to date.")
 		}
 	})
@@ -134,9 +135,19 @@ func stopTheLost(ctx context.Context, f *admin.Folder, result *members.TakenOver
 	return err
 }
 
+const neededWarning = `%s goes on with %s alone, and every balance is right. But the survivors had not yet fetched all of the history.
+%s may have the only copies, so they have not been removed. Don't erase their disks.
+Bring the vault back, or start those replicas, which then rejoin. Until then, requests that need the missing history are turned away.
+If all of those are gone for good, run this again with --discard history.
+`
+
 func writeTakenOver(w io.Writer, r *members.TakenOver, outpost string) {
 	if r.Aborted {
 		fmt.Fprintf(w, "No takeover is under way at %s.\n", strings.Join(r.Survivors, " or "))
+		return
+	}
+	if len(r.Needed) > 0 {
+		fmt.Fprintf(w, neededWarning, outpost, strings.Join(r.Survivors, " and "), strings.Join(r.Needed, " and "))
 		return
 	}
 	fmt.Fprintf(w, "%s goes on with %s alone, and has every acknowledged payment.\n", outpost, strings.Join(r.Survivors, " and "))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ type Takeover struct {
 	Alone     bool
 	// Discard does without a vault that gives no answer, and Abort gives up an attempt.
 	Discard, Abort bool
+	// DiscardHistory removes the other replicas even if they may have the only copies of some history.
+	DiscardHistory bool
 	// Dial gives a client for one replica, with a token that needs no majority.
 	Dial func(network.Slot) (*client.Client, error)
 	// DescribeDisk says when a waiting replica last ran.
@@ -45,6 +48,8 @@ type TakenOver struct {
 	Removed       []string `json:"removed"`
 	LostBuildings []string `json:"lost_buildings"`
 	Aborted       bool     `json:"aborted"`
+	// Needed names the other replicas if they may have the only copies of some history. They are then not removed.
+	Needed []string `json:"needed"`
 	// Network is the file with those replicas marked as removed.
 	Network *network.Network `json:"-"`
 }
@@ -77,7 +82,7 @@ func (c Takeover) Run(ctx context.Context, person operator.Person) (*TakenOver, 
 	if err != nil {
 		return nil, err
 	}
-	result := &TakenOver{Aborted: c.Abort, Removed: []string{}, LostBuildings: []string{}}
+	result := &TakenOver{Aborted: c.Abort, Removed: []string{}, LostBuildings: []string{}, Needed: []string{}}
 	for _, s := range survivors {
 		result.Survivors = append(result.Survivors, s.name)
 	}
@@ -174,6 +179,12 @@ func (c Takeover) removeTheLost(ctx context.Context, survivors []survivor, resul
 	for _, s := range survivors {
 		stay = stay.With(network.SlotNumbered(s.status.GetReplica().GetNumber()))
 	}
+	if !c.DiscardHistory && c.lackHistory(survivors) { // a listed replica that returns is admitted afresh, and keeps its cold files
+		for slot := range (o.Listed() &^ stay).All() {
+			result.Needed = append(result.Needed, c.Network.ReplicaName(c.Home, slot))
+		}
+		return nil
+	}
 	for slot := range (o.Listed() &^ stay).All() {
 		o.Replicas[slot].Removed = true
 		result.Removed, result.LostBuildings = append(result.Removed, c.Network.ReplicaName(c.Home, slot)), append(result.LostBuildings, o.Replicas[slot].Building)
@@ -189,6 +200,14 @@ func (c Takeover) removeTheLost(ctx context.Context, survivors []survivor, resul
 		return errors.Join(operator.Unsettledf("the survivors have taken over, but their network files still list the others; see `meridian status`, and run this again"), err)
 	}
 	return nil
+}
+
+// lackHistory reports whether every survivor was still fetching cold files (R28), and no vault is known to have them.
+func (c Takeover) lackHistory(survivors []survivor) bool {
+	return !slices.ContainsFunc(survivors, func(s survivor) bool {
+		holders := holdersIn(s.status)
+		return holders.Vault && !c.Discard || !holders.Filling.Has(network.SlotNumbered(s.status.GetReplica().GetNumber()))
+	})
 }
 
 // each calls the survivors at once, and gives the first failure.
