@@ -64,6 +64,10 @@ func writeSite(w io.Writer, r *sites.Result) {
 	if len(r.Folders) > 0 {
 		fmt.Fprintf(w, "Copy each of these folders to its machine, and start it there:\n  %s\n", strings.Join(r.Folders, "\n  "))
 	}
+	if r.Site.Receivers != nil {
+		fmt.Fprintln(w, "The other outposts send straight to its replicas until you copy the admin folder's network file to them. None needs a restart.")
+	}
+	fmt.Fprint(w, buildingAdvice(r.Site))
 	if r.NextStep != "" || r.Restore != nil {
 		fmt.Fprintln(w, "`meridian status` shows how far it has come.")
 	}
@@ -71,9 +75,10 @@ func writeSite(w io.Writer, r *sites.Result) {
 
 // siteFlags say where an outpost's machines are. Under `up` they are not needed.
 type siteFlags struct {
-	Replica  []string `placeholder:"API,RAFT,LINK" sep:"none" help:"One replica's three addresses, each as host:port. Repeat it for each replica."`
-	Receiver string   `placeholder:"HOST:PORT" help:"The address of the outpost's receiver."`
-	Vault    string   `placeholder:"PLACE" help:"The outpost's vault: a folder, or s3://bucket/prefix."`
+	Replica   []string `placeholder:"API,RAFT,LINK" sep:"none" help:"One replica's three addresses, each as host:port. Repeat it for each replica."`
+	Buildings []string `placeholder:"NAME" help:"The building of each replica, in their order, such as north,south,dome."`
+	Receiver  []string `placeholder:"[BUILDING=]HOST:PORT" sep:"none" help:"The address of the outpost's receiver. Repeat it for a receiver in each building."`
+	Vault     string   `placeholder:"PLACE" help:"The outpost's vault: a folder, or s3://bucket/prefix."`
 }
 
 // addUnheard adds to a status the newcomers that its outpost has yet to hear of.
@@ -84,5 +89,5 @@ func addUnheard(s *api.Status, names []string) {
 }
 
 func (f siteFlags) site() sites.Site {
-	return sites.Site{Replicas: f.Replica, Receiver: f.Receiver, Vault: f.Vault}
+	return sites.Site{Replicas: f.Replica, Buildings: f.Buildings, Receivers: f.Receiver, Vault: f.Vault}
 }

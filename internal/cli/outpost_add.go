@@ -13,7 +13,7 @@ type addOutpostCommand struct {
 	Link     []string `required:"" placeholder:"OTHER" help:"An outpost that it has a channel to. Repeat it for more."`
 	Delay    []span   `required:"" placeholder:"D" help:"The light time, such as 20m. Give one for all links, or one for each."`
 	Rate     []string `required:"" placeholder:"R" help:"Such as 2Mbit/s. Give one for all links, or one for each."`
-	Replicas int      `default:"3" help:"How many replicas 'up' runs for it."`
+	Replicas int      `default:"3" help:"How many replicas 'up' runs for it, unless --buildings says that."`
 	siteFlags
 	Wait bool `help:"Return only once it takes payments."`
 	timeoutFlag
@@ -24,6 +24,7 @@ func (*addOutpostCommand) Help() string {
 
 Examples:
 	meridian outpost add vesta --link ceres --delay 9m --rate 2Mbit/s
+	meridian outpost add vesta --link ceres --delay 9m --rate 2Mbit/s --buildings a,a,b,b
 	meridian outpost add vesta --link ceres --delay 9m --rate 2Mbit/s --vault /mnt/vault --replica v1:7400,v1:7401,v1:7402`
 }
 

@@ -25,7 +25,7 @@ type moveOutpostCommand struct {
 }
 
 func (*moveOutpostCommand) Help() string {
-	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there with new keys. It keeps a link that is another outpost's only path. It first checks the copies, waits for anything that is still on its way from there, and refuses if the outpost is still heard or still writes to its vault. It uses the old vault and every copy that you name, and the other outposts give back all that they received. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
+	return `Gives the outpost one short link to a survivor in place of its old ones, writes its folders beside the admin folder, and restores it there with new keys. It keeps a link that is another outpost's only path. It first checks the copies, waits for anything that is still on its way from there, and refuses if the outpost is still heard or still writes to its vault. It uses the old vault and every copy that you name, and the other outposts give back all that they received. If the outpost named buildings, give --buildings with its new addresses. In a network that 'up' runs, it starts the outpost too. Afterwards the outpost can stay, or leave with 'meridian outpost retire'. If the command is cut off, run it again.
 
 Examples:
 	meridian outpost move ceres --beside earth-1

@@ -3,6 +3,7 @@ package sites
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ type Add struct {
 	// Link names its neighbours. Delay and Rate each have one value for all links, or one for each.
 	Link, Rate []string
 	Delay      []time.Duration
-	// Size is the number of replicas that `up` runs for it.
+	// Size is the number of replicas that `up` runs for it, unless Buildings says that.
 	Size int
 	Site
 	// Wait has Run return only once the outpost takes payments.
@@ -38,7 +39,7 @@ func (c *Add) Run(ctx context.Context, f *admin.Folder) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Outpost: c.Name}
+	result := &Result{Outpost: c.Name, Site: a.Network.Outposts[home]}
 	roster, err := a.rosterAt(ctx, sponsor)
 	if err != nil {
 		return nil, err
@@ -85,10 +86,12 @@ func (c *Add) plan(a *rosterAdmin, roster *api.Roster) (*network.Network, entry.
 	switch {
 	case c.Size < 1 || c.Size > network.MaxReplicas || c.Size%2 == 0:
 		return nil, 0, operator.Usagef("--replicas must be an odd number up to %d", network.MaxReplicas)
+	case max(len(c.Buildings), len(c.Replicas)) > network.MaxReplicas:
+		return nil, 0, operator.Usagef("an outpost has at most %d replicas", network.MaxReplicas)
 	case a.Supervised() == (len(c.Replicas) > 0):
 		return nil, 0, operator.Usagef("give --replica for each of its machines, unless `up` runs the network")
 	}
-	o.Replicas = make([]network.Replica, c.Size)
+	o.Replicas = make([]network.Replica, cmp.Or(len(c.Buildings), c.Size))
 	if err := c.apply(&o); err != nil {
 		return nil, 0, err
 	}
@@ -104,12 +107,31 @@ func (c *Add) plan(a *rosterAdmin, roster *api.Roster) (*network.Network, entry.
 	if err := c.addLinks(n, home, roster); err != nil || unknown != nil {
 		return n, home, err
 	}
-	if !sameNewcomer(n, a.Network.UpTo(int(home)+1)) || a.Admin.Furnished(home) && o.Vault != "" && o.Vault != a.Network.Outposts[home].Vault {
-		return nil, 0, operator.Usagef("%s has been added already, with other links, replicas or vault; to finish that, give the same flags again", c.Name)
+	again := a.Network.Clone()
+	if !sameNewcomer(n, a.Network.UpTo(int(home)+1)) || takeUnpublished(&again.Outposts[home], o) && a.Admin.Furnished(home) {
+		return nil, 0, operator.Usagef("%s has been added already, with other links, replicas, buildings or vault; to finish that, give the same flags again", c.Name)
 	}
-	n = a.Network.Clone()
-	n.Outposts[home].Vault = cmp.Or(o.Vault, n.Outposts[home].Vault) // the last attempt may have failed on its vault
-	return n, home, nil
+	if err := errors.Join(again.Check(), again.CheckAddresses()); err != nil {
+		return nil, 0, operator.Usagef("%w", err)
+	}
+	return again, home, nil
+}
+
+// takeUnpublished gives a newcomer what the roster doesn't carry, and reports whether that changed it.
+// The last attempt may have ended before the admin folder had those settings, or have failed on its vault.
+func takeUnpublished(has *network.Outpost, asked network.Outpost) (changed bool) {
+	if asked.Vault != "" && asked.Vault != has.Vault {
+		has.Vault, changed = asked.Vault, true
+	}
+	if asked.Receivers != nil && !slices.Equal(asked.Receivers, has.Receivers) {
+		has.Receivers, changed = asked.Receivers, true
+	}
+	for slot, r := range asked.Replicas {
+		if r.Building != "" && r.Building != has.Replicas[slot].Building {
+			has.Replicas[slot].Building, changed = r.Building, true
+		}
+	}
+	return changed
 }
 
 // sameNewcomer compares the last outposts of two networks. Replicas that `up` has yet to place have no addresses.
@@ -120,7 +142,10 @@ func sameNewcomer(asked, has *network.Network) bool {
 		return other.Delay != l.Delay || other.Rate != l.Rate
 	}
 	return len(asked.Links) == len(has.Links) && !slices.ContainsFunc(asked.Links, differs) && a.Receiver == b.Receiver &&
-		slices.EqualFunc(a.Replicas, b.Replicas, func(a, b network.Replica) bool { return a == network.Replica{} || a == b })
+		slices.EqualFunc(a.Replicas, b.Replicas, func(a, b network.Replica) bool {
+			a.Building, b.Building = "", ""
+			return a == network.Replica{} || a == b
+		})
 }
 
 func (c *Add) addLinks(n *network.Network, home entry.Outpost, roster *api.Roster) error {

@@ -49,6 +49,10 @@ func (c *Move) Run(ctx context.Context, person operator.Person, o *admin.Outpost
 	if err != nil {
 		return nil, err
 	}
+	if err := n.Check(); err != nil { // before it asks, and waits a light time
+		return nil, operator.Usagef("%w", err)
+	}
+	result.Site = n.Outposts[home]
 	switch moved, runs := hasSite(a.Network, n, home), a.hasMajority(ctx, home); {
 	case runs && !moved:
 		return nil, fmt.Errorf("%s is running with a majority, so it needs no move", c.Name)

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -45,6 +44,8 @@ type Result struct {
 	Folders []string       `json:"folders,omitempty"`
 	Restore *backup.Report `json:"restore,omitempty"`
 	Keys    *MovedKeys     `json:"keys,omitempty"`
+	// Site is the outpost as an addition or a move has left it in the network file.
+	Site network.Outpost `json:"-"`
 }
 
 // rosterAdmin keeps an admin folder in step with the roster.
@@ -134,28 +135,6 @@ func (a *rosterAdmin) await(ctx context.Context, at, home entry.Outpost, state s
 			return nil, operator.Unsettledf("%s has not got that far yet, and goes on by itself; `meridian status` shows whom it waits for", a.Network.Name(home))
 		}
 	}
-}
-
-// Site says where an outpost's machines are. Under `up` it may be empty.
-type Site struct {
-	// Replicas has each replica's API, Raft and link addresses, joined by commas.
-	Replicas        []string
-	Receiver, Vault string
-}
-
-func (f Site) apply(o *network.Outpost) error {
-	if len(f.Replicas) > 0 {
-		o.Replicas, o.Receiver, o.Receivers = nil, "", nil
-	}
-	for _, text := range f.Replicas {
-		at := strings.Split(text, ",")
-		if len(at) != 3 {
-			return operator.Usagef("--replica takes three addresses, as in vesta-1:7400,vesta-1:7401,vesta-1:7402")
-		}
-		o.Replicas = append(o.Replicas, network.Replica{API: at[0], Raft: at[1], Link: at[2]})
-	}
-	o.Receiver, o.Vault = cmp.Or(f.Receiver, o.Receiver), cmp.Or(f.Vault, o.Vault)
-	return nil
 }
 
 // addChannel adds a link in each direction.
