@@ -27,7 +27,6 @@ Two new mutations, `RESTATE_THE_CLAIMS` and `EMPTY_IS_SILENT`, cover a vault tha
 
 Spin has not checked these:
 
-- An abort with `--discard vault` returns without its void. A claim that then stands blocks the other building, and loses nothing.
 - Telling the earlier membership from the marks. The model keeps it exactly.
 - While the pair stands in for the log's members, a survivor gives up a tail from before a leap without setting it aside. One of two can't rejoin. That tail matters only if an earlier vouch was false.
 
@@ -46,10 +45,35 @@ After the first two mends, 2,000 random seeds of `raftgroup` passed, with 3,631 
 
 By rough timings on a busy machine, the first answer came 0.4 s after the command at 2,000 payments a second. With a vault that hangs and `--discard vault`, the command took 2.3 s, of which 2 s is its wait for the vault.
 
+## What a review found
+
+Another model read the code, and tried it on real processes.
+
+| What | Now |
+|---|---|
+| An abort with `--discard vault` never sent its void. We had thought that its claim blocked only the other building. It blocked both for good, kept all four replicas waiting after any later power cut, and halted a pair that had then taken over on the operator's word | Every request to the vault, and every leader before it ships, first voids the tickets that the replica or a peer has aborted. The model's switch `hasty` lets a survivor return before its void |
+| An attempt outlasts an order that fails, and it kept that order's `--discard vault`. So a failed abort, which asks for no confirmation, let the takeover go on with no claim while the other building was alive | The word counts only for the order that it came with |
+| Both survivors may still be fetching cold files, which the other building and the vault have. If the vault was lost too, the command removed the only holders and advised erasing their disks | It leaves them listed, so that they rejoin with their cold files. `--discard history` gives them up |
+| `outpost add` took no buildings, and `outpost move` dropped them without a word | Both take `--buildings`. Keeping the old names at a new site would have had `status` promise what nobody had said, so a move asks for them |
+
+These held on real processes:
+
+- Three takeovers in turn by alternate buildings, in a blackout and under a light load. The lost pair was cut off, paused or killed, and the last way back reused a number. Both kinds of key rotation and two power cuts came between them.
+- The old pair's return, and its attempts to take over, with and without `--discard vault`.
+- A restore from the disks of both sides, another takeover after that, and a restore from the vault alone.
+- A takeover at format 6, just after an upgrade from 09e19816 in a blackout.
+
+These held by reasoning alone:
+
+- An early commit counts three real disks of four, and a fenced peer takes no announcement from an earlier term.
+- The marks miss one earlier membership, which is three voters before a learner's promotion in a restored group. That group is not `durable`, so its leader takes no command.
+
+Replicas on 09e19816 can't read a hello that has a fence or a record of takeovers. So buildings must be named only after the whole outpost is upgraded, as the manual says. Nothing enforces that, and we did not run such a mix.
+
 ## Receivers and the vault
 
 A sender has one bit of news about the far receiver: whether the leader hears it. Options were a list of receivers with a bit for each, or a copy to every receiver. The first changes the status on links, and the second divides a 2 Mbit/s link by three.
-We send to the receiver in the leader's building, for which that one bit is already right. The roster carries neither buildings nor their receivers, so an outpost that is moved names them again in its file.
+We send to the receiver in the leader's building, for which that one bit is already right. The roster carries neither buildings nor their receivers, so `outpost add` and `outpost move` write them only into network files.
 
 The vault has no building in the network file. No payment waits for it, and a takeover can do without it on the operator's word.
 
