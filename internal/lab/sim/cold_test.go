@@ -28,14 +28,21 @@ const stalledFill = 1
 
 // coldWorld is an aged world whose far outpost has cold files of both kinds. Replicas that start from now on fetch those at a rate.
 func coldWorld(t *testing.T, seed uint64, vaults bool, rate int64, adjust ...func(*replica.Options)) *aged {
+	return coldWorldWith(t, seed, rate, func(w *World) {
+		if vaults {
+			w.AddVaults()
+		}
+		for _, f := range adjust {
+			f(&w.Options)
+		}
+	})
+}
+
+func coldWorldWith(t *testing.T, seed uint64, rate int64, prepare func(*World)) *aged {
 	t.Parallel()
 	w := &aged{World: NewWorld(t, loop.NewSim(seed), SmallNetwork(3, 3, func() time.Duration { return lightTime })), earlier: map[*Machine]int64{}}
-	if w.makeFilesCold(rate); vaults {
-		w.AddVaults()
-	}
-	for _, f := range adjust {
-		f(&w.Options)
-	}
+	w.makeFilesCold(rate)
+	prepare(w.World)
 	w.begin().Watch()
 	for _, batches := range []int{15, 10, 8} { // a segment is cold only in a snapshot that finds it final everywhere
 		w.batches = append(w.batches, w.age(Far, batches)...)
@@ -305,6 +312,52 @@ func TestAReplicaThatLacksADeletedFileInstallsALaterSnapshot(t *testing.T) {
 	w.Sim.Run(time.Second)
 	w.finishWhole()
 	w.Require(m.raftID() == id && w.coldStops == 0, "it rejoined, or stopped %d times", w.coldStops)
+}
+
+// The replica that fell behind has merged tables which the leader still lacks. So the leader's snapshot would cost it the last copy of those keys.
+func TestTheLastHolderKeepsItsFilesWhenItFallsBehind(t *testing.T) {
+	longtest.Slow(t)
+	w := coldWorld(t, 6, false, stalledFill)
+	other, filling, behind := w.Roles(Far)
+	w.rebuild(filling)
+	w.spoilParts(loseParts) // as if the fill had yet to reach the tables
+	lacked := other.coldFiles("keys/")[0].Name
+	has := func(m *Machine) bool {
+		return slices.ContainsFunc(m.snapshotFiles(), func(f transfer.File) bool { return f.Name == lacked })
+	}
+	for i := 0; has(other) || has(behind); i++ {
+		w.Require(i < 200, "%s is never merged", lacked)
+		b := w.Bulk(Far, 600)
+		b.Requests[0].Key = fmt.Sprintf("01900000-0000-7000-8000-%012x", i)
+		w.Wait(w.Submit(b))
+	}
+	behind.Kill()
+	w.age(Far, 10)
+	_, err := filling.disk.Stat(dataDir + "/state-1/" + lacked)
+	w.Require(err == nil && filling.standing().Lacking > 0, "it no longer lacks %s", lacked)
+	other.Kill()
+	behind.Start()
+	w.spoilParts(nil)
+	w.Sim.Run(20 * time.Second)
+	w.Require(behind.standing().Lacking == 0, "it has given up the last copy of the keys in %s", lacked)
+	other.Start()
+	w.finishWhole()
+}
+
+// With no merge in the way, it gets the rest from the leader, and the two serve.
+func TestTheLastHolderCatchesUpFromAReplicaThatIsFilling(t *testing.T) {
+	longtest.Slow(t)
+	w := coldWorld(t, 6, false, stalledFill)
+	other, filling, behind := w.Roles(Far)
+	w.rebuild(filling)
+	behind.Kill()
+	w.batches = append(w.batches, w.age(Far, 10)...)
+	other.Kill()
+	behind.Start()
+	w.Wait(w.Submit(one(w.oldRow(0))))
+	w.Require(behind.standing().Lacking == 0, "it lacks %d bytes", behind.standing().Lacking)
+	other.Start()
+	w.finishWhole()
 }
 
 // restoredFromVault has lost every disk of the far outpost, which serves again.

@@ -82,21 +82,24 @@ func (g *Group) buildings() []network.SlotSet {
 }
 
 // mayLeaveCold reports whether the replica may install a snapshot without its cold files, and else gives the peers that have them.
-// If no peer has them all, as after a restore, waiting would make no copy sooner.
-func (g *Group) mayLeaveCold(inVault bool) (may bool, from network.SlotSet) {
+// If no peer has them all, as after a restore, waiting would make no copy sooner. But a replica that has only fallen behind may then be the
+// last holder, and the snapshot of one that is filling in may list tables in place of those into which it has merged them.
+func (r *replica) mayLeaveCold(inVault bool) (may bool, from network.SlotSet) {
+	g := r.g
 	h := g.holders().Without(g.config.Slot)
 	h.Vault = inVault
 	enough := h.Suffice(g.buildings())
 	if h.Filling.Without(g.config.Slot) == 0 {
 		return enough, g.seats().All()
 	}
-	return enough || h.Replicas == 0, h.Replicas
+	mayBeLast := !inVault && r.snapshot.Index > 0 && g.config.Cold.Lacking() == 0
+	return enough || h.Replicas == 0 && !mayBeLast, h.Replicas
 }
 
 // confirmHolders asks again once the hot files are here, since only then is it known which files the vault must have, and a holder may have gone.
 func (r *replica) confirmHolders(then func(may bool)) {
 	g := r.g
-	if may, _ := g.mayLeaveCold(false); may || g.config.VaultHolds == nil {
+	if may, _ := r.mayLeaveCold(false); may || g.config.VaultHolds == nil {
 		then(may)
 		return
 	}
@@ -108,7 +111,7 @@ func (r *replica) confirmHolders(then func(may bool)) {
 		}
 		g.cold.askVault(offered.files, func(inVault bool) {
 			r.post(func() {
-				may, _ := g.mayLeaveCold(inVault)
+				may, _ := r.mayLeaveCold(inVault)
 				then(may)
 			})
 		})

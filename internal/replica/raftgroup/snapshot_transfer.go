@@ -40,7 +40,7 @@ func (r *replica) onOffer(m *pb.Message) {
 	if r.fetching || r.g.forked() || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	hotOnly, holders := r.g.mayLeaveCold(r.g.config.VaultHolds != nil && !r.coldFirst)
+	hotOnly, holders := r.mayLeaveCold(r.g.config.VaultHolds != nil && !r.coldFirst)
 	if hotOnly {
 		holders = r.g.seats().All()
 	}
