@@ -88,6 +88,18 @@ The likely cause was found afterwards. A store with segments of one block calls 
 Each reopening also put the fill off for another ten seconds, so it never ran. A miss now starts the fill at once. With 800,000 payments on three busy cores, that took the closings of a whole run from 135 to 6,
 and the restore from 18 to 11 s (rough). The run at 4 million was not repeated. Segments of the usual size keep their training blocks hot.
 
+## Review
+
+Another model read this step and the next, and tried to break them.
+
+**The last holder deleted the last copy of some keys.** One replica was filling in, a second fell off the log, and the third went down. No peer was then a holder, so the second took the rule that was meant for a restore,
+and installed the first one's snapshot without its cold files. That listed two tables which the first had never fetched, and the second deleted the table into which it had merged them. Had the third disk been lost, so were those keys.
+A replica that lacks nothing now fetches everything in that case, unless the vault has the files. Mostly that costs only what it missed. After such a merge it waits for the third replica, and the outpost stops, as it did before this step.
+To go on, it would have to keep its own tables under the other's snapshot, which R28 allows and which is not built. A last holder that rejoins, and so has no snapshot, is not covered. That takes five replicas or a vault that has lost the files.
+
+Thirteen kinds of read were each tried on a wiped replica, and again after every extent that they sent for, with cold details too. Each failed or gave the leader's answer. The service runs a read again after a miss, and no such read was found to keep state from the failed try.
+The vault's merging and pruning, and resumed audits, were only read, and no fault was found.
+
 ## Not built: bounded disks
 
 The file system would have to guard every cold file and not only those that were lacking, put a file back on the list before it punches it out, and drop fetched extents again.
