@@ -169,12 +169,16 @@ func TestReplicasAreWipedInARowAndRestoredUnderLoad(t *testing.T) {
 	o.awaitStatus("ALARM at mars: history: no other replica and no vault")
 	o.awaitStatus("it serves while it fetches the last")
 	o.run("backup create monday --replica mars/2", 1, "still fetching the history")
+	o.run("fault kill mars/3", 0, "")
+	o.check(os.CopyFS(o.path("filling"), os.DirFS(o.lab().Replica(mars, 2).Dir)))
+	o.run("fault restart mars/3", 0, "")
 	o.check(os.MkdirAll(extents[0], 0o700))
 	o.check(os.CopyFS(extents[0], os.DirFS(o.path("away"))))
 	replays()
 	o.awaitWholeHistory()
 	o.requireAgreement()
 	o.run("verify", 0, "")
+	o.run("backup compare filling/data --replica mars/1", 0, "")
 	for _, r := range o.lab().ReplicasAt(mars) {
 		if o.logged(r, "a command needs old data") {
 			t.Errorf("%s has stopped for old data", r.Name)

@@ -18,6 +18,7 @@ import (
 
 // Inspect calls read with the ledger in a data folder of r's outpost, as of the last
 // command that it has. It works in a temporary copy under room, and only reads the folder.
+// If that was still fetching the history, the rest comes from r's own data or the vault.
 func Inspect(ctx context.Context, r *folder.Replica, data, room string, read func(*ledger.Ledger) error) (err error) {
 	scratch, err := os.MkdirTemp(room, "meridian-copy-")
 	if err != nil {
@@ -43,7 +44,7 @@ func Inspect(ctx context.Context, r *folder.Replica, data, room string, read fun
 			return err
 		}
 		return l.Apply(index, command, nil)
-	})
+	}, r.ColdSources()...)
 	if l != nil {
 		defer func() { err = errors.Join(err, l.Close()) }()
 	}

@@ -70,7 +70,9 @@ func TestAReadOfColdFilesFailsOrIsWhole(t *testing.T) {
 			found, err := l.PaymentByKey(old.From, old.Key)
 			return found.Row, err
 		}},
-		{"a sheet's keys", func(l *ledger.Ledger) (any, error) { return l.DecidingKeys(context.Background(), []ledger.Request{old}) }},
+		{"a sheet's keys", func(l *ledger.Ledger) (any, error) {
+			return l.DecidingKeys(context.Background(), []ledger.Request{old})
+		}},
 		{"unused keys", func(l *ledger.Ledger) (any, error) { return l.UnusedKeys([]ledger.Request{old}), nil }},
 		{"a reference", func(l *ledger.Ledger) (any, error) {
 			reference, _ := finding.Parse(w.detailedRow().Details.EndToEndID)

@@ -104,9 +104,9 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 }
 
 // Replay gives a machine all that Salvage would save of dir, and leaves it
-// open. The machine works in a copy, in the new folder scratch.
-func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
-	if _, err := export(fs, dir, scratch, copying{wholeLog: true, asItIs: true}); err != nil {
+// open. The machine works in a copy, in the new folder scratch. The sources have what dir lacks of its cold files.
+func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error, sources ...cold.Source) error {
+	if _, err := export(fs, dir, scratch, copying{wholeLog: true, asItIs: true, sources: sources}); err != nil {
 		return err
 	}
 	return Scan(fs, scratch, open, apply)

@@ -1,0 +1,37 @@
+package folder
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+	"meridian.example/meridian/internal/replica/vault"
+)
+
+// ColdSources are where to look for the cold files that some copy lacks: the replica's own data, and then the vault, which is opened only if it is needed.
+func (r *Replica) ColdSources() []cold.Source {
+	own := func(p transfer.Part) []byte { return raftgroup.ReadPart(vfs.Default, r.DataDir, p) }
+	if !r.Network.Outposts[r.Home].HasVault() {
+		return []cold.Source{own}
+	}
+	open := sync.OnceValues(func() (*vault.Parts, error) {
+		store, err := r.VaultStore()
+		if err != nil {
+			return nil, err
+		}
+		b, err := r.findVault(store)
+		if err != nil {
+			return nil, err
+		}
+		return b.vault.Parts(0), nil
+	})
+	return []cold.Source{own, func(p transfer.Part) []byte {
+		if parts, err := open(); err == nil {
+			return parts.Read(p)
+		}
+		return nil
+	}}
+}
