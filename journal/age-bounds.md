@@ -29,8 +29,8 @@ We had guessed 3 million. One thread still puts the guards, and one flushes and 
 ## The whole replica
 
 `bench age --small-files` has a segment for each block, so 40 million payments have the segments of ten years. **Its timed run at 3a49e01d failed:** the larger size was not reached in the time allowed, in any of three runs.
-At 4 million payments, with 6,000 a second beside it, a rebuild from peers took 127 to 142 s for 1,160 files. The cause is not known, and on another machine 762 files took 4 s.
-A restore from the vault fetched the same files in 6 to 10 s, with no payments beside it. So the two syncs for each file, behind the logs' on one disk, are a suspect.
+At 4 million payments, with 6,000 a second beside it, a rebuild from peers took 127 to 142 s for 1,160 files.
+We first suspected the two syncs for each file. In truth the replica [closed for each block that trains a model](cold-files.md#measured), which has since been mended.
 
 So the ratios for a whole replica rest on one rough local run, on three busy cores, with time-ordered keys, SeaweedFS as the vault and 1,200 payments a second.
 

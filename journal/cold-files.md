@@ -84,9 +84,12 @@ At 2 million nothing is cold, and the hot state has not reached its usual size. 
 On 32 quiet cores, with `--small-files` at 4 million payments in 1,160 files and 6,000 payments a second, a restored outpost paid after 2.4 to 4.8 s. But **a rebuild from peers took 127 to 142 s**, about 110 ms a file.
 With random keys the replica voted after 1.5 s, and the rest was the fill. With time-ordered keys all of it came before the vote.
 
-The likely cause was found afterwards. A store with segments of one block calls its training blocks cold, so that simulations have any, and `--small-files` has such segments too. Training then missed one file after another, and each miss closed the replica.
+The cause was found afterwards. A store with segments of one block calls its training blocks cold, so that simulations have any, and `--small-files` has such segments too. Training then missed one file after another, and each miss closed the replica.
 Each reopening also put the fill off for another ten seconds, so it never ran. A miss now starts the fill at once. With 800,000 payments on three busy cores, that took the closings of a whole run from 135 to 6,
-and the restore from 18 to 11 s (rough). The run at 4 million was not repeated. Segments of the usual size keep their training blocks hot.
+and the restore from 18 to 11 s (rough). Segments of the usual size keep their training blocks hot.
+
+The review confirmed that with `bench age --small-files --sizes 3000000 --payments 100000`, which rebuilds at 3.8 million entries, while blocks 256 to 767 train a model. Before 6e7913f4, the replica closed 446 times in four minutes and had not caught up.
+After it, the replica voted and had everything in 5.0 s. At 4.7 million no model is being trained, and both programs vote in under 2 s and have everything in under 5, which is why it was hard to reproduce. Each is one rough run on three or four busy cores.
 
 ## Review
 
@@ -96,6 +99,8 @@ Another model read this step and the next, and tried to break them.
 and installed the first one's snapshot without its cold files. That listed two tables which the first had never fetched, and the second deleted the table into which it had merged them. Had the third disk been lost, so were those keys.
 A replica that lacks nothing now fetches everything in that case, unless the vault has the files. Mostly that costs only what it missed. After such a merge it waits for the third replica, and the outpost stops, as it did before this step.
 To go on, it would have to keep its own tables under the other's snapshot, which R28 allows and which is not built. A last holder that rejoins, and so has no snapshot, is not covered. That takes five replicas or a vault that has lost the files.
+
+`backup compare` refused a disk that had been filling in, though the outpost had all that it lacked. So did a restore that had to count such a disk's entries. Both now read the replica's own data and the vault.
 
 Thirteen kinds of read were each tried on a wiped replica, and again after every extent that they sent for, with cold details too. Each failed or gave the leader's answer. The service runs a read again after a miss, and no such read was found to keep state from the failed try.
 The vault's merging and pruning, and resumed audits, were only read, and no fault was found.
