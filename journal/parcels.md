@@ -36,12 +36,13 @@ and `TestPaymentsWithoutDetailsAddNothingToALink` finds the same bytes with and 
 ## Measurements
 
 These are from the link simulation, which runs in virtual time. Each is one run at full rate, with 30 bytes of details on every payment between outposts.
-They are of the sender before the share of 9% and sheaves were added.
+The last two rows are of the sender before the share of 9% and sheaves were added.
 
     go test -tags long -timeout 0 -v ./internal/link -run TestFullParcels
 
 | Payments | Catch-up without details, minutes | With them | Ratio (target 1.06) | All details at Mars (target 3.7 hours) |
 |---|---|---|---|---|
+| 484 million, at e76acc80 | 151.4 | 155.6 | 1.03 | 3.69 hours |
 | 484 million | 151.3 | 154.2 | 1.02 | 3.67 hours |
 | 100 million | 56.0 | 56.4 | 1.01 | 1.57 hours |
 

@@ -53,10 +53,16 @@ Cells are the median and the worst time over the floor, and then the mean lag in
 At full rate, with the timers of 60x, e76acc80 took **1.06 on one link and 1.10 on two**, where 09e19816 took 1.06 and 1.18 (`TestFullTrouble`, one run each). The target for two is 1.06.
 
 A 2-minute outage 11 or 30 minutes before the end costs 3.0 and 2.6 minutes on the narrow link, and one of 30 s costs 1.6 and 0.9.
+At full rate, 30 minutes before the end, outages of 5 s, 30 s and 2 minutes cost 0.9, 1.6 and 3.2 minutes.
 
 We kept data in silence. The model gives the two the same total time, so our build of the other is probably at fault for much of its loss: its two blind senders make different sheaves, and it leaves the groups outside the sheaf until last. We did not trace that. It loses on order in the model too.
 The patch weaves every backlog whole in silence. It helps only a mute Mars, and we did not keep it.
 The sender with only parity is `Options.SheavesInSilence` in 9a8215df.
+
+**We have no timing on real processes.** Our one benchmark had a limit of 135 s, which ended all six runs before the links returned. Until then memory and CPU were about as before.
+One run with 20 million payments, on a machine that was overloaded, decoded sheaves at three outposts and passed the checker. This takes about 4 minutes:
+
+    meridian bench conjunction --both-links --payments 30000000 --link-rate 0.25 --rate 50 --accounts 7500 --replicas 1
 
 ## The policy did not end smaller
 
