@@ -21,6 +21,8 @@ type upkeep struct {
 	// members are the replicas from the log index since on, and wanted is what a change makes of them. Both are 0 before any change.
 	members, wanted network.SlotSet
 	since           uint64
+	// left has the replica that the last finished change removed, if any.
+	left network.SlotSet
 	// takeovers is the longest list that any replica has shown.
 	takeovers []uint64
 }
@@ -34,6 +36,8 @@ type ShownReplica struct {
 	Takeovers []uint64
 	// Calm means that all faults have ended, and that the replica has caught up.
 	Calm bool
+	// Changing has those of Members that it lists as being added or removed.
+	Changing network.SlotSet
 }
 
 func (c *Checker) editUpkeep(home entry.Outpost, edit func(*upkeep)) {
@@ -68,7 +72,7 @@ func (c *Checker) ChangingReplicas(home entry.Outpost, from, to network.SlotSet)
 
 // ChangedReplicas records that a leader which had applied so much of the log called that change over.
 func (c *Checker) ChangedReplicas(home entry.Outpost, applied uint64) {
-	c.editUpkeep(home, func(u *upkeep) { u.members, u.since = u.wanted, applied })
+	c.editUpkeep(home, func(u *upkeep) { u.left, u.members, u.since = u.members&^u.wanted, u.wanted, applied })
 }
 
 // SawReplica judges a replica's keys and its list of members.
@@ -91,7 +95,9 @@ func (c *Checker) SawReplica(home entry.Outpost, slot network.Slot, shown ShownR
 	case shown.Calm && shown.Keys.lacks(u.succeeded):
 		c.Fail(RuleRotation, "%s still has the keys %+v, though a rotation to %+v succeeded", name, shown.Keys, u.succeeded)
 	}
-	if u.wanted != 0 && shown.Applied > 0 && shown.Applied >= u.since && shown.Members != u.members && shown.Members != u.wanted {
+	// A replica lists a leaver as changing until its own disk has recorded the removal, which a slow disk does after applying it.
+	unrecorded := !shown.Calm && shown.Changing&u.left == u.left && (shown.Members == u.members|u.left || shown.Members == u.wanted|u.left)
+	if u.wanted != 0 && shown.Applied > 0 && shown.Applied >= u.since && shown.Members != u.members && shown.Members != u.wanted && !unrecorded {
 		c.Fail(RuleReplicas, "%s has the members %b at index %d, and the operator has made them %b", name, shown.Members, shown.Applied, u.wanted)
 	}
 }

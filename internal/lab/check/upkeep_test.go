@@ -42,6 +42,31 @@ func TestRotationsAndChangesOfReplicas(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLastLeaverMayStillBeListedAsChanging(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to network.SlotSet
+		shown    ShownReplica
+		allowed  bool
+	}{
+		"the leaver":        {0b111, 0b110, ShownReplica{Members: 0b111, Changing: 0b001}, true},
+		"when calm":         {0b111, 0b110, ShownReplica{Members: 0b111, Changing: 0b001, Calm: true}, false},
+		"unmarked":          {0b111, 0b110, ShownReplica{Members: 0b111}, false},
+		"another slot":      {0b111, 0b110, ShownReplica{Members: 0b1110, Changing: 0b1000}, false},
+		"after an addition": {0b010, 0b110, ShownReplica{Members: 0b111, Changing: 0b001}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := goodRun()
+			r.ChangingReplicas(0, c.from, c.to)
+			r.ChangedReplicas(0, 50)
+			c.shown.Applied = 50
+			r.SawReplica(0, 1, c.shown)
+			if broken := len(r.Findings()) > 0; broken == c.allowed {
+				t.Errorf("the checker has found %v", r.Findings())
+			}
+		})
+	}
+}
+
 func TestOnlyOneSideTakesOver(t *testing.T) {
 	for name, c := range map[string]struct {
 		shown ShownReplica

@@ -31,6 +31,6 @@ func (m *Machine) showUpkeep(calm bool) {
 		takeovers = append(takeovers, claim.ID())
 	}
 	m.w.Checker.SawReplica(m.Home, m.Slot, check.ShownReplica{
-		Keys: check.Keys{InUse: uint32(keys.InUse), Oldest: uint32(keys.Oldest)}, Members: group.Members, Applied: group.Applied, Calm: calm, Takeovers: takeovers,
+		Keys: check.Keys{InUse: uint32(keys.InUse), Oldest: uint32(keys.Oldest)}, Members: group.Members, Changing: group.Changing, Applied: group.Applied, Calm: calm, Takeovers: takeovers,
 	})
 }
