@@ -100,6 +100,9 @@ and installed the first one's snapshot without its cold files. That listed two t
 A replica that lacks nothing now fetches everything in that case, unless the vault has the files. Mostly that costs only what it missed. After such a merge it waits for the third replica, and the outpost stops, as it did before this step.
 To go on, it would have to keep its own tables under the other's snapshot, which R28 allows and which is not built. A last holder that rejoins, and so has no snapshot, is not covered. That takes five replicas or a vault that has lost the files.
 
+**Five replicas lost their history** in one of 50 storms, though at most two disks were being rebuilt at a time. Three were filling in, which two holders allowed. One holder was wiped while the other was down, and voted without the files, by the same rule for a restore. Then the last was wiped.
+The holders must now outnumber the disks that the group may lose. And that rule no longer applies while some voter may have the files, unless the vault has them.
+
 `backup compare` refused a disk that had been filling in, though the outpost had all that it lacked. So did a restore that had to count such a disk's entries. Both now read the replica's own data and the vault.
 
 Thirteen kinds of read were each tried on a wiped replica, and again after every extent that they sent for, with cold details too. Each failed or gave the leader's answer. The service runs a read again after a miss, and no such read was found to keep state from the failed try.

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica"
@@ -476,15 +477,24 @@ func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t 
 // TestRandomColdFiles adds wipes of replicas that have a long history, requests that need it, and parts of it that are lost, damaged or late.
 func TestRandomColdFiles(t *testing.T) {
 	longtest.Slow(t)
-	eachPeerSeed(t, func(t *testing.T, v Variant) {
-		v.Cold, v.NoVaults, v.Shops = true, v.Seed%3 == 0, v.Seed%2 == 0
-		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
-			if s.beforeFinish = func() { s.spoilParts(nil) }; !v.NoVaults && s.rand.IntN(4) == 0 {
-				return s.VaultFaults(m)
-			}
-			return s.ColdFaults(m)
-		})
+	eachPeerSeed(t, runColdStorm)
+}
+
+func runColdStorm(t *testing.T, v Variant) {
+	v.Cold, v.NoVaults, v.Shops = true, v.Seed%3 == 0, v.Seed%2 == 0
+	RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
+		if s.beforeFinish = func() { s.spoilParts(nil) }; !v.NoVaults && s.rand.IntN(4) == 0 {
+			return s.VaultFaults(m)
+		}
+		return s.ColdFaults(m)
 	})
+}
+
+// Five replicas once lost their history to wipes, of which no three overlapped.
+func TestFiveReplicasKeepTheHistoryThroughWipes(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	runColdStorm(t, Variant{Seed: 1<<32 + 11, Speed: network.DefaultSpeed})
 }
 
 // TestRandomRestoresWithColdFiles destroys outposts whose replicas may still be reading from the vault that they were last restored from.

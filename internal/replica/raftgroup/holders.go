@@ -88,12 +88,27 @@ func (r *replica) mayLeaveCold(inVault bool) (may bool, from network.SlotSet) {
 	g := r.g
 	h := g.holders().Without(g.config.Slot)
 	h.Vault = inVault
-	enough := h.Suffice(g.buildings())
+	enough := h.Suffice(g.buildings()) && h.Copies() > (g.size()-1)/2 // the history must outlast as many lost disks as the log
 	if h.Filling.Without(g.config.Slot) == 0 {
 		return enough, g.seats().All()
 	}
-	mayBeLast := !inVault && r.snapshot.Index > 0 && g.config.Cold.Lacking() == 0
-	return enough || h.Replicas == 0 && !mayBeLast, h.Replicas
+	mayBeLast := r.snapshot.Index > 0 && g.config.Cold.Lacking() == 0
+	return enough || h.Replicas == 0 && (inVault || !mayBeLast && !g.mayAwaitHolder(h.Filling)), h.Replicas
+}
+
+// mayAwaitHolder reports whether some other voter is not known to lack cold files. It may be down or behind, and have their only copy.
+func (g *Group) mayAwaitHolder(filling network.SlotSet) bool {
+	for slot := range g.seats().All().Without(g.config.Slot).All() {
+		if filling.Has(slot) || g.isUp(slot) && g.peers[slot].hello.standing == disktrust.Empty {
+			continue
+		}
+		for peer := range filling.Without(g.config.Slot).All() { // an empty replica's members are out of date
+			if m := g.peers[peer].hello.members.at(slot); g.isUp(peer) && !m.learner && !m.vacant {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // confirmHolders asks again once the hot files are here, since only then is it known which files the vault must have, and a holder may have gone.
