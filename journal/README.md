@@ -57,6 +57,10 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [digests](digests.md): Replicas compare their state after every command.
 - [age](age.md): A replica fetches only what it lacks, and mends only what is damaged.
 - [key-index](key-index.md): The index of keys stays on disk, but for what look-ups reach.
+- [volumes](volumes.md): A statement passes over the years in which its account was idle.
+- [vault-shards](vault-shards.md): A vault merges its extents, and its manifest is bounded.
+- [resuming-verify](resuming-verify.md): An audit goes on from where the last one ended.
+- [age-bounds](age-bounds.md): What still grows with age, the scrub, guards, and the figures for ten years.
 - [scrub](scrub.md): One scrub finds damage while good copies remain.
 - [storage](storage.md): How streams and their indexes are stored.
 - [keys](keys.md): A store of our own for keys, in place of Pebble.

@@ -17,7 +17,7 @@ import (
 
 // A shard is the files whose names hash alike. It has a folder for their finished extents, and each manifest has a list of those
 // that have settled. All work on a vault takes one shard at a time, and an upload passes over those that are unchanged.
-// So neither a manifest nor the work of a snapshot grows with the history (journal/vault-shards.md).
+// So a manifest is bounded, and a snapshot's work covers a few 256ths of the history (journal/vault-shards.md).
 type shard int
 
 const (
