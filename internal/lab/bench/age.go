@@ -9,10 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/node"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 const (
@@ -98,6 +101,9 @@ func (a *ageing) measure(size, away int64) error {
 	if err := a.grow(size - away - a.accepted.Load()); err != nil {
 		return err
 	}
+	if err := a.growToSnapshot(); err != nil {
+		return err
+	}
 	leader, err := a.leader()
 	if err != nil {
 		return err
@@ -113,6 +119,7 @@ func (a *ageing) measure(size, away int64) error {
 	if leader, err = a.leader(); err != nil {
 		return err
 	}
+	a.figures.add("payments", a.accepted.Load())
 	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
 	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
 	unharmed := func() error { return nil }
@@ -156,6 +163,27 @@ func (a *ageing) grow(payments int64) error {
 	_, _, err := a.awaitFinal(a.highestAcknowledged())
 	a.sleep(2 * settleFor)
 	return err
+}
+
+// growToSnapshot sends up to 1.5 million more payments, until a snapshot is saved. So there is as much log to replay at every size.
+func (a *ageing) growToSnapshot() error {
+	const atOnce = 20_000
+	for was := a.snapshotIndex(); a.snapshotIndex() <= was; {
+		if err := a.startLoad(traffic{batch: capacityBatch, payments: atOnce}).wait(); err != nil {
+			return err
+		}
+	}
+	return a.grow(0)
+}
+
+// snapshotIndex is that of the first replica's snapshot, or 0 if it is being replaced.
+func (a *ageing) snapshotIndex() uint64 {
+	held, err := raftgroup.HoldSnapshot(vfs.Default, a.replicas[0][0].DataDir())
+	if err != nil {
+		return 0
+	}
+	defer held.Close()
+	return held.Point.Index
 }
 
 func (a *ageing) leader() (leader *api.ReplicaStatus, err error) {

@@ -7,7 +7,12 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // timeRestore destroys every disk. It times the restore from the vault, up to the first payment and until all replicas have the whole history.
@@ -48,8 +53,29 @@ func (a *ageing) timeRestore() error {
 	return err
 }
 
-// awaitVault waits until the vault has every payment.
+// awaitVault waits until the vault has the last snapshot and every payment. The load has been thousands of times the peak, so the snapshots may be far behind.
 func (a *ageing) awaitVault() error {
+	store, err := folder.VaultStore(a.lab.Dir(), a.network, 0)
+	if err != nil {
+		return err
+	}
+	v, err := vault.Open(store, vault.OwnerOf(a.network, 0))
+	if err != nil {
+		return err
+	}
+	lineage, err := raftgroup.LineageOf(vfs.Default, a.replicas[0][0].DataDir())
+	if err != nil {
+		return err
+	}
+	// A snapshot is sent only once enough log has followed the one before.
+	wanted, l := a.snapshotIndex(), a.startLoad(traffic{rate: a.wallRate(), batch: 1})
+	err = a.await("the vault to get the last snapshot", func() (bool, error) {
+		head, err := v.Head(lineage)
+		return head.Snapshot >= wanted || !a.sleep(time.Second), err
+	})
+	if err := cmp.Or(err, l.stop()); err != nil {
+		return err
+	}
 	since := time.Now()
 	return a.await("the vault to catch up", func() (bool, error) {
 		status, _ := a.clients[0].GetStatus(a.ctx, &api.GetStatusRequest{})
