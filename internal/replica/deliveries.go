@@ -3,10 +3,11 @@ package replica
 import (
 	"time"
 
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// maxDelivered bounds the bytes that are delivered for one step, which matters only when memos are long.
+// maxDelivered bounds the bytes that are delivered for one step.
 const maxDelivered = 4 << 20
 
 // deliveryGap is the wall time for which a delivery waits for the stepper's earlier commands. While commits are quicker,
@@ -17,8 +18,8 @@ const deliveryGap = 8 * time.Millisecond
 // deliveries decides when a leader proposes the next part of a backlog. It is only a pace: the ledger bounds what waits
 // for a step, and the links offer again whatever is lost with a leader.
 type deliveries struct {
-	// entries and bytes have been proposed since the last step.
-	entries, bytes int
+	// entries and bytes have been proposed since the last step, and plain is those of the entries that need no model.
+	entries, plain, bytes int
 	// underWay counts the steps and deliveries that are neither applied nor failed. The last was proposed at sentAt.
 	underWay int
 	sentAt   time.Duration
@@ -26,8 +27,17 @@ type deliveries struct {
 	flowing bool
 }
 
-// fill reports whether they are enough for a step with that limit.
-func (d *deliveries) fill(limit int) bool { return d.entries >= limit || d.bytes >= maxDelivered }
+// fill reports whether they are enough for the step after last, which has that limit.
+//
+// Groups bring one stream at a time, and the merge wants all streams level. So a leader delivers twice what a step takes
+// in, until about a group of each stream is parked for the ledger to choose from. A plain piece is decoded even if it is parked.
+func (d *deliveries) fill(last *ledger.Summary, limit int) bool {
+	if d.entries < limit || d.bytes >= maxDelivered {
+		return d.bytes >= maxDelivered
+	}
+	stock := 2 * limit * last.View.Streams()
+	return last.Format < ledger.Format7 || d.entries+d.plain >= 2*limit || last.View.Waiting(stock) == stock
+}
 
 // nextAt is the earliest time for another delivery.
 func (d *deliveries) nextAt() time.Duration {
@@ -41,6 +51,9 @@ func (d *deliveries) add(pieces []block.Piece) {
 	d.flowing = len(pieces) > 0
 	for _, p := range pieces {
 		d.entries, d.bytes = d.entries+p.Count, d.bytes+len(p.Data)
+		if !block.NeedsModel(p.Data) {
+			d.plain += p.Count
+		}
 	}
 }
 

@@ -182,7 +182,7 @@ func (s *stepper) stepIfDue(riding bool) {
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
 	last, now := l.Summary(), s.now()
-	if s.delivered.fill(deliveredLimit(s.limit, last.Accounts)) || !last.EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
+	if s.delivered.fill(last, deliveredLimit(s.limit, last.Accounts)) || !last.EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
 		return
 	}
 	if due := s.delivered.nextAt(); due > now {
@@ -238,7 +238,10 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	s.hasWork.Store(false)
 	take, limit := s.links.Take, s.limit
 	if s.delivered.bytes > 0 { // a small step commits sooner
-		take, limit = s.links.TakeLive, deliveredLimit(s.limit, summary.Accounts)
+		take = s.links.TakeLive
+	}
+	if s.delivered.bytes > 0 || summary.Format >= ledger.Format7 && summary.View.Waiting(2*s.limit) == 2*s.limit {
+		limit = deliveredLimit(s.limit, summary.Accounts)
 	}
 	in := take(room)
 	if common < s.oldest { // the links offer them again
@@ -249,7 +252,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		step.Pieces = in.Pieces
 	}
 	size := s.delivered.bytes
-	s.delivered.entries, s.delivered.bytes = 0, 0
+	s.delivered.entries, s.delivered.plain, s.delivered.bytes = 0, 0, 0
 	for _, p := range step.Pieces {
 		size += len(p.Data)
 	}
