@@ -94,7 +94,7 @@ func levelFor(slopes []slope, budget entry.Number) entry.Stamp {
 }
 
 // slope looks ahead by up to a whole budget. The stamp that it finds there is not verified. A piece that
-// has none to give goes first, so that its fault shows at once.
+// has none to give counts as having the stream's last.
 func (o *streamOffer) slope(budget entry.Number) (slope, error) {
 	n := min(o.limit, o.start+budget)
 	sl := slope{after: o.last, last: o.last, count: n - o.start}
