@@ -71,6 +71,9 @@ func (l *Lab) spawn(current run, name, dir string, stdin *os.File, args ...strin
 // used all the cores, every garbage collection would hold up the other processes.
 func (l *Lab) threadsEach() int {
 	const least = 6
+	if n, _ := strconv.Atoi(os.Getenv("X_PROCS")); n > 0 {
+		return n
+	}
 	cores := runtime.GOMAXPROCS(0)
 	return min(cores, max(least, 2*cores/len(l.Replicas())))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
@@ -36,13 +37,16 @@ func (d *deliveries) fill(last *ledger.Summary, limit int) bool {
 		return d.bytes >= maxDelivered
 	}
 	stock := 2 * limit * last.View.Streams()
-	return last.Format < ledger.Format7 || d.entries+d.plain >= 2*limit || last.View.Waiting(stock) == stock
+	return xOld || last.Format < ledger.Format7 || d.entries+d.plain >= 2*limit || last.View.Waiting(stock) == stock
 }
 
 // nextAt is the earliest time for another delivery.
 func (d *deliveries) nextAt() time.Duration {
 	if d.underWay == 0 {
 		return 0
+	}
+	if xOld {
+		return d.sentAt + time.Second
 	}
 	return d.sentAt + deliveryGap
 }
@@ -65,3 +69,5 @@ func deliveredLimit(most, accounts int) int {
 	}
 	return 2 * most
 }
+
+var xOld = os.Getenv("X_OLD") != ""

@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"golang.org/x/sys/unix"
+	"os"
 	"runtime"
 	"runtime/pprof"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +22,7 @@ type Real struct {
 	loops   sync.WaitGroup
 	// helpers has a place for each goroutine that Parallel and Spare may have running.
 	helpers chan struct{}
+	jobs    chan func()
 }
 
 // Parallel leaves threadsForLoops threads free for the loops, but has at least leastHelpers
@@ -29,7 +33,37 @@ const threadsForLoops, leastHelpers = 4, 2
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
 	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
-	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
+	if n, _ := strconv.Atoi(os.Getenv("X_HELPERS")); n > 0 {
+		helpers = n
+	}
+	r := &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
+	if nice > 0 {
+		r.jobs = make(chan func(), helpers)
+		for range helpers {
+			go func() {
+				giveWay()
+				for f := range r.jobs {
+					f()
+				}
+			}()
+		}
+	}
+	return r
+}
+
+var nice, _ = strconv.Atoi(os.Getenv("X_NICE"))
+
+func giveWay() {
+	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(nice)}, 0)
+}
+
+func (r *Real) spawn(f func()) {
+	if r.jobs != nil {
+		r.jobs <- f
+	} else {
+		go f()
+	}
 }
 
 // Stop drops queued tasks and waits for running ones. A task must not call it.
@@ -60,9 +94,11 @@ func (r *Real) Parallel(n int, f func(i int)) {
 	recruit := func() bool {
 		select {
 		case r.helpers <- struct{}{}:
-			helpers.Go(func() {
+			helpers.Add(1)
+			r.spawn(func() {
 				work()
 				<-r.helpers
+				helpers.Done()
 			})
 			return true
 		default:
@@ -83,10 +119,10 @@ func (r *Real) Parallel(n int, f func(i int)) {
 func (r *Real) Spare(f func()) bool {
 	select {
 	case r.helpers <- struct{}{}:
-		go func() {
+		r.spawn(func() {
 			f()
 			<-r.helpers
-		}()
+		})
 		return true
 	default:
 		return false
@@ -97,6 +133,12 @@ func (r *Real) Spare(f func()) bool {
 func (r *Real) NewLoop(name string) Loop {
 	l := &realLoop{wake: make(chan struct{}, 1), stopped: r.stopped}
 	r.loops.Go(func() {
+		switch name {
+		case "ingest", "final", "streams", "snapshots", "link-build", "link-keep", "raft-files", "vault-files", "vault-upkeep":
+			if nice > 0 {
+				giveWay()
+			}
+		}
 		pprof.Do(context.Background(), pprof.Labels("loop", name), func(context.Context) { l.run() })
 	})
 	return l

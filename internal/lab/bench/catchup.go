@@ -99,6 +99,8 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	over := make(chan struct{})
 	var weather sync.WaitGroup
 	weather.Go(func() { c.makeTrouble(over, returned, sending, expected) })
+	var rows []string
+	weather.Go(func() { rows = c.diag(over, returned, live) })
 	var inflows []inflow
 	weather.Go(func() { inflows = c.watchInflow(over) })
 	var lit []stageTimes
@@ -137,6 +139,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	f.add("wire_bytes_per_payment", wire)
 	live.reportAnswers(f)
 	c.reportStages(returned, lit, stages)
+	c.diagEnd(rows)
 	// The last samples of the live lane are still on their way, and a second path would make them look faster.
 	if err := c.faults("restore", c.returning...); err != nil {
 		return err

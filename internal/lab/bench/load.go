@@ -65,7 +65,7 @@ type load struct {
 type outpostLoad struct {
 	mu                                sync.Mutex
 	accepted, refused, repeated, shed int64
-	latency, shedLatency              durations
+	latency, shedLatency, window      durations
 	lastAnswer                        time.Time
 	longestGap, recentGap             time.Duration
 	// slowestCall counts from when a request was sent, and not from when it was due.
@@ -188,6 +188,9 @@ func (o *outpostLoad) answered(due, sent time.Time, accepted, refused, repeated 
 	now := time.Now()
 	o.accepted, o.refused, o.repeated = o.accepted+int64(accepted), o.refused+int64(refused), o.repeated+int64(repeated)
 	o.latency.add(now.Sub(due), accepted+refused+repeated)
+	if o.window.micros != nil {
+		o.window.add(now.Sub(due), 1)
+	}
 	o.longestGap, o.recentGap = max(o.longestGap, now.Sub(o.lastAnswer)), max(o.recentGap, now.Sub(o.lastAnswer))
 	o.lastAnswer, o.slowestCall = now, max(o.slowestCall, now.Sub(sent))
 }
