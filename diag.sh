@@ -20,7 +20,7 @@ window() { # name first-port
   cp $(ls -S $W/$1.? | head -1) $W/$n-$1.prof
 }
 : > $W/more
-sleep 27; window earth-1 12000; sleep 13; window mars 12009
+sleep 27; window earth-1 12000; sleep 14; window mars 12009
 wait $bench
 for o in earth-1 mars; do go tool pprof -tags ./meridian $W/$n-$o.prof 2>/dev/null | awk 'NR==1{printf "%s of %s: ",$3,$5} NR>1&&NR<11{printf "%s %s ",$NF,$1}'; echo; done >> $W/more
-echo "${variants[$n]} $(tail -1 $W/err | cut -c1-60)"; cat $W/out $W/more; rm -rf $X_DIR
+echo "${variants[$n]} $(tail -1 $W/err | cut -c1-60)"; cat $W/out; cut -c1-200 $W/more; rm -rf $X_DIR
