@@ -27,9 +27,6 @@ const (
 // stepBytes is how many bytes of pieces a step asks for. The links give more when pieces pile up (journal/repair.md).
 const stepBytes = 512 << 10
 
-// maxDelivered bounds the bytes that are delivered for one step, which matters only when memos are long.
-const maxDelivered = 4 << 20
-
 // stepRetry is the wall time after which a step that could not be proposed is tried again.
 const stepRetry = 5 * time.Millisecond
 
@@ -76,9 +73,8 @@ type stepper struct {
 	leading, inFlight bool
 	// full says that the last step left pieces with the links.
 	full bool
-	// delivered is what has been proposed since the last step, and delivering says that some is not applied yet.
-	delivered  struct{ entries, bytes int }
-	delivering bool
+	// delivered is what has been proposed since the last step.
+	delivered deliveries
 	// last is when the last step was proposed, timerAt when the earliest timer fires, and cursorAt when the cursor was last read.
 	last, timerAt, cursorAt time.Duration
 }
@@ -125,7 +121,7 @@ func (s *stepper) onWork() {
 func (s *stepper) setLeading(leading bool) {
 	s.loop.Post(func() {
 		s.generation++
-		s.leading, s.inFlight, s.delivering = leading, false, false
+		s.leading, s.inFlight, s.delivered = leading, false, deliveries{}
 		s.step()
 	})
 }
@@ -150,10 +146,10 @@ func (s *stepper) step() { s.stepIfDue(false) }
 // stepIfDue waits to go with the payments' next command, unless it is riding with one now.
 func (s *stepper) stepIfDue(riding bool) {
 	l := s.state.ledger.Load()
-	if !s.leading || s.inFlight || l == nil {
+	if !s.leading || l == nil {
 		return
 	}
-	if last := l.Summary(); !l.Ready() || last != s.announcer.summary() || !s.digests.mayStep(last) {
+	if last := l.Summary(); s.inFlight || !l.Ready() || last != s.announcer.summary() || !s.digests.mayStep(last) {
 		s.deliver(l)
 		return
 	}
@@ -178,39 +174,44 @@ func (s *stepper) stepIfDue(riding bool) {
 		step.KeySeed = seed
 	}
 	inDoubt := s.clock.inDoubt()
-	s.send(ledger.WithDoubt(step.Command(format, s.clock.reading()), inDoubt), &s.inFlight)
+	s.inFlight = true
+	s.send(ledger.WithDoubt(step.Command(format, s.clock.reading()), inDoubt), func() { s.inFlight = false })
+	s.deliver(l)
 }
 
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
-	full := s.delivered.entries >= deliveredLimit(s.limit, l.Summary().Accounts) || s.delivered.bytes >= maxDelivered
-	if full || s.delivering || !l.Summary().EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
+	last, now := l.Summary(), s.now()
+	if s.delivered.fill(deliveredLimit(s.limit, last.Accounts)) || !last.EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
+		return
+	}
+	if due := s.delivered.nextAt(); due > now {
+		if s.delivered.flowing {
+			s.wakeAt(due, now)
+		}
 		return
 	}
 	if _, err := s.control.mayPropose(); err != nil {
 		return
 	}
 	in := s.links.TakeBacklog(stepBytes)
-	if len(in.Pieces) == 0 {
-		return
+	if s.delivered.add(in.Pieces); len(in.Pieces) > 0 {
+		s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.LastClosing, in.Pieces), func() {})
+		s.deliver(l)
 	}
-	for _, p := range in.Pieces {
-		s.delivered.entries, s.delivered.bytes = s.delivered.entries+p.Count, s.delivered.bytes+len(p.Data)
-	}
-	s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.LastClosing, in.Pieces), &s.delivering)
 }
 
-// send proposes a command, and keeps underWay set until it has been applied or has failed.
-func (s *stepper) send(command []byte, underWay *bool) {
-	*underWay = true
+// send proposes a command, and calls settled once it has been applied or has failed.
+func (s *stepper) send(command []byte, settled func()) {
+	s.delivered.underWay, s.delivered.sentAt = s.delivered.underWay+1, s.now()
 	generation := s.generation
 	ended := func(err error) {
 		s.loop.Post(func() {
 			if s.generation != generation {
 				return
 			}
-			*underWay = false
-			if err != nil { // the links will offer its contents again
+			s.delivered.underWay--
+			if settled(); err != nil { // the links will offer its contents again
 				s.loop.After(stepRetry, s.step)
 				return
 			}
@@ -225,15 +226,6 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 		s.timerAt = due
 		s.loop.After(due-now, s.step)
 	}
-}
-
-// deliveredLimit is the limit of a step whose pieces are delivered ahead. Installing costs the same
-// for any step that touches most accounts, so with few accounts a longer one delays no payment more.
-func deliveredLimit(most, accounts int) int {
-	if accounts > most/4 {
-		return most
-	}
-	return 2 * most
 }
 
 // gather builds a step from what the links have brought.
@@ -265,6 +257,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		size += len(p.Body)
 	}
 	s.full = size > stepBytes/2
+	s.delivered.flowing = s.full
 	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
 		s.clock.pull(m.Clock)
