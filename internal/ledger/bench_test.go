@@ -28,6 +28,7 @@ var (
 	benchScattered = flag.Bool("scattered", false, "spread the accounts over all numbers, and leave half of them dormant")
 	benchSweep     = flag.Bool("sweep", false, "have one payer at each outpost pay every account in turn")
 	benchDetailed  = flag.Bool("detailed", false, "give every payment details")
+	benchStep      = flag.Int("step", 64, "blocks that a step takes in")
 	benchCredit    = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
 )
 
@@ -43,7 +44,7 @@ type catchingUp struct {
 	applying []time.Duration
 }
 
-const benchHome, stepBlocks = 3, 64
+const benchHome, groupBlocks = 3, 256
 
 func startCatchingUp(b *testing.B, people *workload.Population) *catchingUp {
 	c, rt := &catchingUp{b: b, ready: make(chan struct{}, 1)}, loop.NewReal()
@@ -70,8 +71,8 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 
 func (c *catchingUp) runIn(format ledger.Format, pieces []block.Piece, clock entry.Time) {
 	for behind := true; behind || len(pieces) > 0; {
-		n := min(len(pieces), stepBlocks)
-		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n], CommonFormat: c.common}
+		n, limit := min(*benchStep, len(pieces)), *benchStep*block.Size
+		step := ledger.Step{Limit: limit, Pieces: pieces[:n], CommonFormat: c.common}
 		c.index, pieces = c.index+1, pieces[n:]
 		command, start := step.Command(format, clock), time.Now()
 		Must(c.b, c.Apply(c.index, command, nil))
@@ -96,11 +97,12 @@ func (c *catchingUp) chooseCredit() {
 	Must(c.b, c.Apply(c.index, choice, func(refusal error) { Must(c.b, refusal) }))
 }
 
-// backlog is the other outposts' streams as they would cross a link: in coded blocks, level in stamp.
+// backlog is the other outposts' streams as they would cross a link: in groups of coded blocks, the oldest first.
 func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 	openings := startCatchingUp(b, people).Summary().View
 	streams, err := streamstore.Open(vfs.NewMem(), "/streams", streamstore.Options{Streams: people.Outposts()}, nil)
 	Must(b, err)
+	streams.SetWritable(block.NewestFormat)
 	for s := range entry.Outpost(people.Outposts()) {
 		for n := entry.Number(1); s != benchHome && n <= openings.Count(s); n += block.Size {
 			entries, err := openings.Read(s, n)
@@ -127,9 +129,10 @@ func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 		}
 	}
 	view := streams.View()
-	slices.SortStableFunc(pieces, func(p, q block.Piece) int {
-		return cmp.Compare(view.StampNear(p.Stream, p.First), view.StampNear(q.Stream, q.First))
-	})
+	groupBegins := func(p block.Piece) entry.Stamp {
+		return view.StampNear(p.Stream, p.First-(p.First-1)%(groupBlocks*block.Size))
+	}
+	slices.SortStableFunc(pieces, func(p, q block.Piece) int { return cmp.Compare(groupBegins(p), groupBegins(q)) })
 	return pieces
 }
 
@@ -162,7 +165,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded, Scattered: *benchScattered, Dormant: dormant})
 	pieces := backlog(b, people)
-	for _, name := range []string{"arriving", "held", "last-stream"} {
+	for _, name := range []string{"arriving", "behind-a-hole", "held", "last-stream"} {
 		b.Run(name, func(b *testing.B) {
 			var cpu time.Duration
 			var final entry.Position
@@ -181,6 +184,11 @@ func BenchmarkCatchUp(b *testing.B) {
 					isLast := func(p block.Piece) bool { return int(p.Stream) == people.Outposts()-1 }
 					c.run(slices.DeleteFunc(slices.Clone(pieces), isLast), GenesisTime.Add(365*24*time.Hour))
 					arriving = slices.DeleteFunc(slices.Clone(pieces), func(p block.Piece) bool { return !isLast(p) })
+				}
+				if name == "behind-a-hole" { // all has come but one early group of each stream
+					inHole := func(p block.Piece) bool { return block.Of(p.First) < groupBlocks }
+					c.run(slices.DeleteFunc(slices.Clone(pieces), inHole), GenesisTime.Add(365*24*time.Hour))
+					arriving = slices.DeleteFunc(slices.Clone(pieces), func(p block.Piece) bool { return !inHole(p) })
 				}
 				opened := c.Summary().Final.Position
 				cpu, c.applying = cpu-cpuTime(b), nil

@@ -34,4 +34,7 @@ func (l *Ledger) followFormat() {
 		l.streams.Store.LiftCaps()
 		l.keys.PlaceSeals()
 	}
+	if l.format.Get() >= Format7 {
+		l.streams.Store.KeepLevel()
+	}
 }

@@ -238,7 +238,10 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	s.hasWork.Store(false)
 	take, limit := s.links.Take, s.limit
 	if s.delivered.bytes > 0 { // a small step commits sooner
-		take, limit = s.links.TakeLive, deliveredLimit(s.limit, summary.Accounts)
+		take = s.links.TakeLive
+	}
+	if s.delivered.bytes > 0 || summary.Format >= ledger.Format7 && summary.View.Waiting(2*s.limit) == 2*s.limit {
+		limit = deliveredLimit(s.limit, summary.Accounts)
 	}
 	in := take(room)
 	if common < s.oldest { // the links offer them again

@@ -176,6 +176,9 @@ func ReadStep(body []byte, format formats.Format, outposts int) (*Step, error) {
 	return s, r.Err()
 }
 
+// longestStep is the most entries to which a step goes on beyond its limit, since new credits wait for it.
+const longestStep = 1 << 20
+
 // FinalLimits bound the entries that the step makes final. limit is above Limit, so that the merge
 // keeps up with the intake and finds its blocks still decoded.
 //
@@ -186,6 +189,9 @@ func (s *Step) FinalLimits(f formats.Format) (limit, further int) {
 	limit = s.Limit + s.Limit/2
 	if f < formats.V3 || slices.ContainsFunc(s.Pieces, func(p block.Piece) bool { return p.Count == block.Size }) {
 		return limit, 0
+	}
+	if f >= formats.V7 { // a step that works off parked blocks has a higher limit, and no pieces
+		return limit, max(min(4*s.Limit, longestStep)-limit, 0)
 	}
 	return limit, 4*s.Limit - limit
 }

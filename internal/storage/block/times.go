@@ -101,6 +101,21 @@ func (d *decoder) takeGaps() {
 	}
 }
 
+// LastStamp gives the stamp of a run's last entry, unless the run is malformed. It needs no model, and notices little damage.
+func LastStamp(data []byte) (_ entry.Stamp, ok bool) {
+	if len(data) == 0 || FormatOf(data).check("block") != nil {
+		return 0, false
+	}
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	d.open(data)
+	if d.takeColumns(); d.Failed {
+		return 0, false
+	}
+	d.takeTimes()
+	return d.times.stamps[d.count-1], !d.Failed
+}
+
 func (d *decoder) takeTimes() {
 	h := &d.header
 	unit := timeUnits[d.Take(h.format.timeUnitBits())]

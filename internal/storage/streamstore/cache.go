@@ -62,6 +62,17 @@ func (c *cache[T]) get(key cacheKey) (value T, ok bool) {
 	return item.value, true
 }
 
+// retire makes an item the next to be evicted.
+func (c *cache[T]) retire(key cacheKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := c.find(key); i > 0 {
+		item := c.items[i]
+		copy(c.items[1:], c.items[:i])
+		c.items[0] = item
+	}
+}
+
 func (c *cache[T]) put(key cacheKey, value T) {
 	size := c.sizeOf(value)
 	c.mu.Lock()

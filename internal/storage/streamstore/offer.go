@@ -117,21 +117,20 @@ func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, err
 			work = append(work, o)
 		}
 	}
+	if err := s.shareBudget(work, available, max(budget, 0), least); err != nil {
+		return OfferResult{}, err
+	}
+	var wanted float64
+	for _, o := range work {
+		wanted += float64(o.limit - o.start)
+	}
 	// The streams share one half for what is decoded but not yet accepted, and the other for what is accepted but not yet sealed.
 	atOnce := s.decoding.Limit() / 2
 	s.decoding.Hold(2 * min(atOnce, int64(available)*int64(entryBytes+entry.MaxMemoBytes)))
 	defer s.decoding.Hold(0)
 	for _, o := range work {
-		o.room = 1 + int(float64(atOnce)*float64(o.limit-o.start)/(available+1))
+		o.room = 1 + int(float64(atOnce)*float64(o.limit-o.start)/(wanted+1))
 		o.mayKeep = maxKeptBytes / len(work)
-	}
-	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
-	// proportion keeps them that way, so the history's merge reads each block while it is
-	// still in the cache.
-	if share := float64(max(budget, 0)) / available; share < 1 {
-		for _, o := range work {
-			o.limit = min(o.limit, o.start+max(entry.Number(least), entry.Number(math.Ceil(float64(o.limit-o.start)*share))))
-		}
 	}
 	if err := s.runAll(work, pieces, available); err != nil {
 		return OfferResult{}, err

@@ -57,6 +57,7 @@ func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared boo
 // readPacked gives whole block k to a merge, and overwrites space with it.
 func (v *state) readPacked(k uint64, space entry.Packed) (entry.Packed, error) {
 	v.store.decoded.renew()
+	defer v.store.decoded.retire(v.key(k)) // the blocks that wait for the merge are older, and would go first
 	switch entries, packed := v.inMemory(k, func(p entry.Packed) { space = append(space[:0], p...) }); {
 	case entries != nil:
 		return space[:0].Append(v.id, entries), nil

@@ -73,6 +73,7 @@ type Store struct {
 	decoding *memory.Share
 	layout   layout
 	caps     caps
+	level    bool
 	readable *Readable
 	writable block.Format
 
