@@ -108,6 +108,8 @@ var (
 	// Blocks keeps what one step ingests until the next has merged it.
 	Blocks  = declare(Part{Name: "blocks", Least: 8 * MiB, Most: 48 * MiB, Rank: Cache})
 	Trainer = declare(Part{Name: "trainer", Least: 45 * MiB})
+	// HeadStarts has room for three trainers that follow a backlog.
+	HeadStarts = declare(Part{Name: "head_starts", Most: 45 * MiB, Rank: Cache})
 	// StoredModels has room for six models with habits, and always for one.
 	StoredModels = declare(Part{Name: "stored_models", Least: 8 * MiB, Most: 40 * MiB, PerGiB: 16 * MiB, Rank: Reader})
 	// NewModels were trained ahead of their epochs, and are not on disk yet.

@@ -101,7 +101,7 @@ func (t *Trainer) amongLast(blocks int, next []entry.Entry) []entry.Entry {
 	return next[min(max(t.left-blocks*Size, 0), len(next)):]
 }
 
-// NeedsOnlyAccounts reports whether the next whole block can be given to AddAccounts in place of Add.
+// NeedsOnlyAccounts reports whether the next whole block can be given to AddAccounts or AddPacked in place of Add.
 func (t *Trainer) NeedsOnlyAccounts() bool {
 	return t.format >= Format2 && t.left%Size == 0 && (t.left > habitBlocks*Size || t.habitless && t.left > textBlocks*Size)
 }
@@ -126,6 +126,21 @@ func (t *Trainer) AddAccounts(data []byte, m *Model) error {
 		}
 	}
 	return nil
+}
+
+// AddPacked learns the accounts of a whole block that is decoded already.
+func (t *Trainer) AddPacked(entries entry.Packed) {
+	t.rankWaiting()
+	payers, payees := slices.Grow(t.waiting[0], Size)[:Size], slices.Grow(t.waiting[1], Size)[:Size]
+	n := 0
+	for h := range entries.Headers() {
+		if payers[n], payees[n] = h.From(), h.To(); h.Kind() == entry.Payment {
+			n++
+		}
+	}
+	n = min(n, maxPayments-t.count)
+	t.waiting, t.count, t.left = [2][]entry.Account{payers[:n], payees[:n]}, t.count+n, t.left-Size
+	t.rankWaiting()
 }
 
 func (t *Trainer) addPayment(from, to entry.Account) {

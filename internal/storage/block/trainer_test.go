@@ -41,3 +41,20 @@ func TestAccountsAloneTrainTheSameModel(t *testing.T) {
 		}
 	}
 }
+
+func TestPackedBlocksTrainTheSameModel(t *testing.T) {
+	const blocks = habitBlocks + 4
+	entries := goldenHabits(blocks * Size)
+	copy(entries[2*Size:], goldenExtras(200))
+	for i := Size; i < 2*Size; i += 3 {
+		entries[i].Kind = entry.Deposit
+	}
+	trainer := Format2.NewTrainer(Epoch{TrainTo: blocks})
+	trainer.Add(entries[:Size])
+	for run := range slices.Chunk(entries[Size:4*Size], Size) {
+		trainer.AddPacked(entry.Packed{}.Append(0, run))
+	}
+	if trainer.Add(entries[4*Size:]); !bytes.Equal(trainer.Model().stored(), trainOn(entries).stored()) {
+		t.Error("the models differ")
+	}
+}

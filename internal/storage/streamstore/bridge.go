@@ -50,9 +50,11 @@ func (v *state) modelAfter(entries []entry.Entry, p block.Piece) (*block.Model, 
 	if !block.NeedsModel(p.Data) || epoch.TrainTo <= v.wholeBlocks() {
 		return v.modelFor(p)
 	}
-	trial, m := *v, new(model)
+	trial := *v
 	trial.full, trial.tail = slices.Clone(v.full), slices.Clone(v.tail)
 	trial.extend(entries, v.store.writable)
-	err := trial.newTrainingJob(m, epoch).feed(&trial, inAHurry)
-	return m.ready.Load(), err
+	j := trial.newTrainingJob(epoch) // a head start is for the entries that are held
+	j.model = new(model)
+	err := j.feed(&trial, inAHurry)
+	return j.model.ready.Load(), err
 }

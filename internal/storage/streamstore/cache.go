@@ -62,6 +62,16 @@ func (c *cache[T]) get(key cacheKey) (value T, ok bool) {
 	return item.value, true
 }
 
+// peek is get, but leaves the order of eviction as it is.
+func (c *cache[T]) peek(key cacheKey) (value T, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := c.find(key); i >= 0 {
+		return c.items[i].value, true
+	}
+	return value, false
+}
+
 // retire makes an item the next to be evicted.
 func (c *cache[T]) retire(key cacheKey) {
 	c.mu.Lock()

@@ -141,6 +141,17 @@ func (v *state) inMemory(k uint64, use func(entry.Packed)) (_ []entry.Entry, pac
 	return d.entries, d.packed != nil
 }
 
+// peekPacked calls use with block k if the cache has it packed. use must keep no reference to it.
+func (v *state) peekPacked(k uint64, use func(entry.Packed)) bool {
+	v.store.recycler.using.RLock()
+	defer v.store.recycler.using.RUnlock()
+	d, _ := v.store.decoded.peek(v.key(k))
+	if d.packed != nil {
+		use(d.packed)
+	}
+	return d.packed != nil
+}
+
 // coded gives whole block k in its stored encoding. The piece's Data is nil if the block has
 // not been encoded yet.
 func (v *state) coded(k uint64, buf *[]byte) (block.Piece, error) {

@@ -34,6 +34,7 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	}
 	s.training.Lock()
 	s.training.ahead = nil
+	s.training.headStarts.keep(nil)
 	s.training.Unlock()
 	s.replacing.Lock()
 	defer s.replacing.Unlock()

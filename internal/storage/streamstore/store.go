@@ -164,6 +164,7 @@ func newStore(files *directory, o Options) *Store {
 		storedModels: newCache(o.Memory.Share(memory.StoredModels), 1, (*model).size),
 		training:     training{share: o.Memory.Share(memory.Trainer), trained: o.Memory.Share(memory.NewModels)},
 	}
+	s.training.headStarts.share = o.Memory.Share(memory.HeadStarts)
 	s.decoded.onEvict, s.decoded.limit = s.recycler.evict, cmp.Or(o.CacheBlocks*blockBytes, s.decoded.limit)
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {

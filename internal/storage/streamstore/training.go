@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// training is a store's one trainer. There is never a second, since one with habits takes up to 45 MB.
+// training finishes a store's models one at a time, since a trainer with habits takes up to 45 MB.
 //
 // Decoding its blocks never has to train another model, and so never takes this lock: a block is
 // coded with a model only once that model exists, and a model leaves memory only once it is on disk.
@@ -18,6 +18,7 @@ type training struct {
 	ahead *trainingJob // what Maintain is part of the way through, if anything
 	// share is the trainer's memory, and trained that of the models that are not on disk yet.
 	share, trained *memory.Share
+	headStarts     headStarts
 }
 
 // largestModel is one with habits. One without takes under 2 MB (journal/byte-bounds.md).
@@ -27,13 +28,25 @@ const largestModel = 8 << 20
 type trainingJob struct {
 	stream  *stream
 	epoch   block.Epoch
+	format  block.Format
 	model   *model
 	trainer *block.Trainer
 	next    uint64 // the block to feed it
 }
 
-func (v *state) newTrainingJob(m *model, e block.Epoch) *trainingJob {
-	return &trainingJob{v.stream, e, m, v.formats.of(e.TrainTo - 1).NewTrainer(e), e.TrainFrom}
+func (v *state) newTrainingJob(e block.Epoch) *trainingJob {
+	f := v.formats.of(e.TrainTo - 1)
+	return &trainingJob{stream: v.stream, epoch: e, format: f, trainer: f.NewTrainer(e), next: e.TrainFrom}
+}
+
+// jobFor gives the job that will finish a model, whose training blocks are all held.
+func (v *state) jobFor(m *model, e block.Epoch) *trainingJob {
+	j := v.store.training.headStarts.take(v, e)
+	if j == nil {
+		j = v.newTrainingJob(e)
+	}
+	j.model = m
+	return j
 }
 
 // pace is how much one call feeds a trainer, and how many blocks it decodes side by side.
@@ -53,17 +66,7 @@ var (
 func (j *trainingJob) feed(v *state, p pace) error {
 	for end := min(j.next+p.blocks, j.epoch.TrainTo); j.next < end && p.bytes > 0; {
 		v.store.training.share.Hold(j.trainer.MostBytes())
-		if fed, err := j.feedAccounts(v); err != nil {
-			return err
-		} else if fed {
-			continue
-		}
-		err := v.scan(blockRange(j.next, min(j.next+p.width, end)), func(_ uint64, entries []entry.Entry) bool {
-			j.trainer.Add(entries)
-			j.next, p.bytes = j.next+1, p.bytes-sizeOf(entries)
-			return true
-		})
-		if err != nil {
+		if err := j.feedNext(v, min(p.width, end-j.next), &p.bytes); err != nil {
 			return err
 		}
 	}
@@ -74,10 +77,26 @@ func (j *trainingJob) feed(v *state, p pace) error {
 	return nil
 }
 
-// feedAccounts gives the trainer the next block's accounts, if those are all that it needs and the block is encoded.
+// feedNext gives the trainer one block's accounts, or else the entries of so many blocks, whose size it takes off bytes.
+func (j *trainingJob) feedNext(v *state, blocks uint64, bytes *int) error {
+	if fed, err := j.feedAccounts(v); fed || err != nil {
+		return err
+	}
+	return v.scan(blockRange(j.next, j.next+blocks), func(_ uint64, entries []entry.Entry) bool {
+		j.trainer.Add(entries)
+		j.next, *bytes = j.next+1, *bytes-sizeOf(entries)
+		return true
+	})
+}
+
+// feedAccounts gives the trainer the next block's accounts, if those are all that it needs and the block is packed or encoded.
 func (j *trainingJob) feedAccounts(v *state) (fed bool, _ error) {
 	if !j.trainer.NeedsOnlyAccounts() {
 		return false, nil
+	}
+	if v.peekPacked(j.next, j.trainer.AddPacked) {
+		j.next++
+		return true, nil
 	}
 	s := getScratch()
 	defer s.release()
@@ -115,7 +134,7 @@ func (v *state) trainNow(m *model, e block.Epoch) error {
 	if m.ready.Load() != nil {
 		return nil
 	}
-	return v.newTrainingJob(m, e).feed(v, inAHurry)
+	return v.jobFor(m, e).feed(v, inAHurry)
 }
 
 // trainAhead does a little training, and reports whether there was any to do.
@@ -127,7 +146,7 @@ func (s *Store) trainAhead() (worked bool, err error) {
 	defer t.Unlock()
 	if t.ahead == nil {
 		if t.ahead = s.mostUrgent(); t.ahead == nil {
-			return false, nil
+			return t.headStarts.advance(s.all())
 		}
 	}
 	return true, t.feedAhead(inBackground)
@@ -152,7 +171,7 @@ func (s *Store) mostUrgent() *trainingJob {
 		return nil
 	}
 	m, _ := best.modelSlot(epoch.ID)
-	return best.newTrainingJob(m, epoch)
+	return best.jobFor(m, epoch)
 }
 
 // trainAt is the length of a stream at which training for an epoch begins. Young streams all
