@@ -17,8 +17,8 @@ type Real struct {
 	stopped chan struct{}
 	stop    sync.Once
 	loops   sync.WaitGroup
-	// helpers has a place for each goroutine that Parallel and Spare may have running.
-	helpers chan struct{}
+	// free is how many more goroutines Parallel and Spare may start. It is negative for a moment when a loan ends.
+	free atomic.Int32
 }
 
 // Parallel leaves threadsForLoops threads free for the loops, but has at least leastHelpers
@@ -28,8 +28,9 @@ const threadsForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
-	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
-	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
+	r := &Real{origin: time.Now(), stopped: make(chan struct{})}
+	r.free.Store(int32(max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)))
+	return r
 }
 
 // Stop drops queued tasks and waits for running ones. A task must not call it.
@@ -58,16 +59,14 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		}
 	}
 	recruit := func() bool {
-		select {
-		case r.helpers <- struct{}{}:
-			helpers.Go(func() {
-				work()
-				<-r.helpers
-			})
-			return true
-		default:
+		if !r.takeHelper() {
 			return false
 		}
+		helpers.Go(func() {
+			work()
+			r.free.Add(1)
+		})
+		return true
 	}
 	// Helpers that were busy at first may have come free by the next item.
 	for i, recruited := int(next.Add(1))-1, 0; i < n; i = int(next.Add(1)) - 1 {
@@ -76,21 +75,31 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		}
 		f(i)
 	}
+	// The caller lends its thread while it waits, since the last item may have work to share.
+	r.free.Add(1)
 	helpers.Wait()
+	r.free.Add(-1)
+}
+
+func (r *Real) takeHelper() bool {
+	for free := r.free.Load(); free > 0; free = r.free.Load() {
+		if r.free.CompareAndSwap(free, free-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // Spare implements Runtime.
 func (r *Real) Spare(f func()) bool {
-	select {
-	case r.helpers <- struct{}{}:
-		go func() {
-			f()
-			<-r.helpers
-		}()
-		return true
-	default:
+	if !r.takeHelper() {
 		return false
 	}
+	go func() {
+		f()
+		r.free.Add(1)
+	}()
+	return true
 }
 
 // NewLoop implements Runtime.

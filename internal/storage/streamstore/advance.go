@@ -214,7 +214,9 @@ func (o *streamOffer) accept(c *candidate) error {
 	if o.beginBlock(block.FormatOf(c.Data)); c.run.Count == block.Size {
 		b := &fullBlock{last: c.last, size: c.size, entries: c.entries}
 		if c.entries == nil {
-			b.coded, b.accounts = slices.Clone(c.Data), c.accounts
+			if b.coded, b.accounts = c.Data, c.accounts; c.from == nil { // a parked piece was read into memory of its own
+				b.coded = slices.Clone(c.Data)
+			}
 			b.size = len(b.coded) + 4*len(b.accounts)
 			o.store.decoded.put(o.key(o.wholeBlocks()), decoded{packed: c.run.Entries})
 		}

@@ -26,15 +26,28 @@ func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candida
 		batch[0].examine(m, o.store)
 		return batch
 	}
-	var next, size atomic.Int64
-	o.store.parallel(min(len(batch), scanWidth), func(int) {
-		for size.Load() < int64(o.room) {
-			i := int(next.Add(1)) - 1
-			if i >= len(batch) {
-				return
-			}
+	var next, size, running atomic.Int64
+	var crowded atomic.Bool
+	examineNext := func() bool {
+		if size.Load() >= int64(o.room) {
+			return false
+		}
+		i := int(next.Add(1)) - 1
+		if i < len(batch) {
 			batch[i].examine(m, o.store)
 			size.Add(int64(batch[i].size))
+		}
+		return i < len(batch)
+	}
+	// A job is one block, since a thread that comes free is taken on only between jobs. Once there are enough threads, those do the rest.
+	o.store.parallel(len(batch), func(int) {
+		defer running.Add(-1)
+		if running.Add(1) > scanWidth {
+			crowded.Store(true)
+			return
+		}
+		for examineNext() && crowded.Load() {
+			continue
 		}
 	})
 	return batch[:min(int(next.Load()), len(batch))]
