@@ -25,7 +25,7 @@ type benchCommand struct {
 	Steady      steadyCommand     `cmd:"" help:"Peak load, one payment a request: latency and time to finality."`
 	Failover    failoverCommand   `cmd:"" help:"The same, while leaders are killed and paused."`
 	Holders     holdersCommand    `cmd:"" help:"Payments and news while thousands of holders wait, and when their replica dies."`
-	Peak        peakCommand       `cmd:"" help:"A leader is killed and paused in a burst, while old payments are sent again."`
+	Peak        peakCommand       `cmd:"" help:"A leader or its building is killed and paused in a burst, while old payments are sent again."`
 	Capacity    capacityCommand   `cmd:"" help:"As many payments as become final in a second."`
 	Age         ageCommand        `cmd:"" help:"A replica returns, mends a flipped bit and is rebuilt, as the history grows."`
 	Conjunction catchUpCommand    `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
@@ -50,17 +50,19 @@ Examples:
 
 // networkFlags shape the fresh network of a scenario.
 type networkFlags struct {
-	Seed     uint64   `placeholder:"N" help:"Seeds the workload and the links' losses (default: a fresh one)."`
-	Speed    *float64 `placeholder:"60" help:"Mission seconds in a wall second."`
-	BasePort int      `placeholder:"PORT" help:"The first loopback port (default: any that are free)."`
-	Network  string   `placeholder:"FILE" xor:"outposts,replicas" help:"A network file, in place of the reference network."`
-	Outposts int      `placeholder:"5" xor:"outposts" help:"Cut the reference network down, or add near stations to it."`
-	Replicas int      `placeholder:"3" xor:"replicas" help:"Replicas at each outpost."`
-	Leads    bool     `help:"Give each outpost its light time to the first as its lead."`
-	LinkRate float64  `placeholder:"2" help:"The far links' rate, in Mbit/s."`
-	Loss     *float64 `placeholder:"2" help:"The far links' loss, in percent."`
-	Burst    *float64 `placeholder:"1" help:"The mean length of their runs of losses."`
-	Timeline string   `placeholder:"FILE" help:"Write backlog, finality and memory through the run as CSV."`
+	Seed      uint64        `placeholder:"N" help:"Seeds the workload and the links' losses (default: a fresh one)."`
+	Speed     *float64      `placeholder:"60" help:"Mission seconds in a wall second."`
+	BasePort  int           `placeholder:"PORT" help:"The first loopback port (default: any that are free)."`
+	Network   string        `placeholder:"FILE" xor:"outposts,replicas" help:"A network file, in place of the reference network."`
+	Outposts  int           `placeholder:"5" xor:"outposts" help:"Cut the reference network down, or add near stations to it."`
+	Replicas  int           `placeholder:"3" xor:"replicas" help:"Replicas at each outpost."`
+	Buildings []string      `placeholder:"NAME" xor:"replicas" help:"A building for each replica of an outpost, such as a,b,c."`
+	Distance  time.Duration `placeholder:"0s" help:"Wall time to add to each round trip between buildings."`
+	Leads     bool          `help:"Give each outpost its light time to the first as its lead."`
+	LinkRate  float64       `placeholder:"2" help:"The far links' rate, in Mbit/s."`
+	Loss      *float64      `placeholder:"2" help:"The far links' loss, in percent."`
+	Burst     *float64      `placeholder:"1" help:"The mean length of their runs of losses."`
+	Timeline  string        `placeholder:"FILE" help:"Write backlog, finality and memory through the run as CSV."`
 	creditFlag
 	contactFlags
 }
@@ -85,7 +87,7 @@ type loadFlags struct {
 
 func (f *networkFlags) options() (o bench.Options, err error) {
 	o = bench.Options{
-		Seed: f.Seed, BasePort: f.BasePort, Outposts: f.Outposts, Replicas: f.Replicas,
+		Seed: f.Seed, BasePort: f.BasePort, Outposts: f.Outposts, Replicas: f.Replicas, Buildings: f.Buildings, Distance: f.Distance,
 		Leads: f.Leads, LinkRate: int64(f.LinkRate * 1e6), Burst: f.Burst, Credit: f.rule(),
 	}
 	if err := checkEmulation(f.Speed, &f.BasePort); err != nil {
@@ -181,16 +183,22 @@ func printReport(env *Env, report *bench.Report, err error, text func(io.Writer)
 	return errors.New("the run broke a promise, so its figures don't count")
 }
 
-type steadyCommand struct {
+// darkFlags are for a load that can run in a blackout.
+type darkFlags struct {
 	loadFlags
 	Dark string `placeholder:"OUTPOST" help:"Darken this outpost's links while the load runs, with no plan."`
 }
 
+func (f *darkFlags) options() (bench.Options, error) {
+	o, err := f.loadFlags.options()
+	o.Dark = f.Dark
+	return o, err
+}
+
+type steadyCommand struct{ darkFlags }
+
 func (c *steadyCommand) Run(ctx context.Context, env *Env) error {
-	return c.measure(ctx, env, c.options, func(ctx context.Context, o bench.Options) (*bench.Report, error) {
-		o.Dark = c.Dark
-		return bench.Steady(ctx, o)
-	})
+	return c.measure(ctx, env, c.options, bench.Steady)
 }
 
 type failoverCommand struct{ loadFlags }
@@ -199,7 +207,7 @@ func (c *failoverCommand) Run(ctx context.Context, env *Env) error {
 	return c.measure(ctx, env, c.options, bench.Failover)
 }
 
-type peakCommand struct{ loadFlags }
+type peakCommand struct{ darkFlags }
 
 func (c *peakCommand) Run(ctx context.Context, env *Env) error {
 	if c.Payments != 0 {

@@ -29,7 +29,7 @@ func (*faultCommand) Help() string {
 		return text.String()
 	}
 	return "On one link, 'earth-1>mars', or on all of an outpost's:\n\n" + list(true) +
-		"\nOn mars/2, mars/leader, or all of an outpost's replicas. An action that undoes another takes 'leader' to mean the replica that was hit:\n\n" + list(false) + `
+		"\nOn mars/2, mars/leader, the replicas of a building, mars@a, or all of an outpost's replicas. An action that undoes another takes 'leader' to mean the replica that was hit:\n\n" + list(false) + `
 Examples:
 
 	meridian fault blackout mars
@@ -37,6 +37,8 @@ Examples:
 	meridian fault delay 'earth-1>mars' 24m
 	meridian fault rate mars "1 Mbit/s"
 	meridian fault kill luna/leader && meridian fault restart luna/leader
+	meridian fault pause mars@a
+	meridian fault distance mars 2ms
 	meridian fault clock ceres/2 -3600000`
 }
 

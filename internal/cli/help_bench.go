@@ -19,8 +19,9 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
 
   - kill_gap_ms, pause_gap_ms: the longest time with no answer at that outpost, from the fault until after the old leader's return.`,
 
-	"bench peak": `One outpost takes 4,000 payments a second in real time, half of them to or from one account. Clients send old payments again at the same rate. The leader is killed, and later paused, for three seconds each time.
+	"bench peak": `One outpost takes 4,000 payments a second in real time, half of them to or from one account. Clients send old payments again at the same rate. The leader is killed, and later paused, for three seconds each time. With --buildings, so is the rest of its building.
 
+  - calm_p50_ms, calm_p99_ms: acknowledgements before any fault. With --distance, floor_ms is one round trip between buildings and one sync.
   - kill_wait_ms, pause_wait_ms: the longest that any request waited.
   - kill_recovery_ms, pause_recovery_ms: from the fault until the median latency of every later quarter second is within twice calm_p50_ms.`,
 

@@ -40,6 +40,8 @@ type hit struct {
 	lab   *Lab
 	run   run
 	value *float64 // nil if none was given
+	// withBuilding says that the action hits its whole building.
+	withBuilding bool
 }
 
 // Actions lists every fault, in the order that help shows them.
@@ -64,6 +66,7 @@ var Actions = []Action{
 	{Name: "isolate-in", Help: "they hear it, but it doesn't hear them", onReplica: isolate(true, false), begins: "isolated"},
 	{Name: "isolate-out", Help: "it hears them, but they don't hear it", onReplica: isolate(false, true), begins: "isolated"},
 	{Name: "rejoin", Help: "end its isolation", onReplica: isolate(false, false), ends: "isolated"},
+	{Name: "distance", Value: roundTrip, Help: "lengthen round trips between buildings by this wall time; 0 undoes it", onReplica: setDistance},
 	{Name: "clock", Value: missionMilli, Help: "set its clock off by this much; 0 ends that", onReplica: setClock, begins: "given a wrong clock"},
 	{Name: "fill-disk", Value: freeBytes, Help: "have it see a full disk", onReplica: fillDisk, begins: "given a bad disk"},
 	{Name: "fail-fsync", Help: "make its fsyncs fail, until it is restarted", onReplica: failFsync, begins: "killed"},
@@ -92,6 +95,8 @@ type fault struct {
 	outpost string
 	home    entry.Outpost
 	slots   []network.Slot // nil for links and for "leader"
+	// onBuilding says that slots is a building's.
+	onBuilding bool
 }
 
 // CheckFault reports, as an ErrBadFault, what is wrong with how a fault is
@@ -123,11 +128,21 @@ func parseFault(n *network.Network, action, target, value string) (f fault, err 
 		f.begins, f.ends = "", f.begins
 	}
 	outpost, which, single := strings.Cut(target, "/")
+	if !single {
+		outpost, which, f.onBuilding = strings.Cut(target, "@")
+	}
+	if f.Value == roundTrip && outpost != target {
+		return f, fmt.Errorf("distance applies to all the buildings of an outpost, so name only %s", outpost)
+	}
 	if f.home, err = n.Outpost(outpost); err == nil {
 		err = n.CheckActive(f.home) // nothing would stop its replicas again
 	}
 	switch f.outpost = outpost; {
-	case err != nil || which == leaderWord:
+	case err != nil || single && which == leaderWord:
+	case f.onBuilding:
+		var slots network.SlotSet
+		slots, err = n.Outposts[f.home].Building(which)
+		f.slots = slices.Collect(slots.All())
 	case single:
 		f.slots = make([]network.Slot, 1)
 		f.slots[0], err = parseSlot(n, f.home, target)
@@ -141,7 +156,7 @@ func parseFault(n *network.Network, action, target, value string) (f fault, err 
 
 // Fault does one action, written as in a trace, and returns once it is in
 // force. It gives the names of the links or replicas that it hit. An action on
-// replicas takes "mars/2", "mars/leader", or "mars" for all of them.
+// replicas takes "mars/2", "mars/leader", "mars@a" for those of a building, or "mars" for all of them.
 func (l *Lab) Fault(ctx context.Context, action, target, value string) ([]string, error) {
 	control, err := emulator.Dial(l.Admin)
 	if err != nil {
@@ -204,7 +219,7 @@ func (l *Lab) hitReplicas(ctx context.Context, f fault) (names []string, err err
 			return nil, err
 		}
 	}
-	if err := each(replicas, func(r Replica) error { return f.onReplica(ctx, hit{r, l, current, f.value}) }); err != nil {
+	if err := each(replicas, func(r Replica) error { return f.onReplica(ctx, hit{r, l, current, f.value, f.onBuilding}) }); err != nil {
 		return nil, err
 	}
 	return names, l.noteHits(f, names)

@@ -66,8 +66,12 @@ func wake(_ context.Context, h hit) error {
 
 func isolate(in, out bool) func(context.Context, hit) error {
 	return func(_ context.Context, h hit) error {
-		return h.editFaults(func(f *folder.Faults) { f.IsolateIn, f.IsolateOut = in, out })
+		return h.editFaults(func(f *folder.Faults) { f.IsolateIn, f.IsolateOut, f.IsolateBuilding = in, out, h.withBuilding })
 	}
+}
+
+func setDistance(_ context.Context, h hit) error {
+	return h.editFaults(func(f *folder.Faults) { f.Distance = time.Duration(*h.value) })
 }
 
 func setClock(_ context.Context, h hit) error {

@@ -15,6 +15,7 @@ const (
 	datagrams    = "datagrams"
 	missionMilli = "mission ms"
 	lightTime    = "time"
+	roundTrip    = "round trip"
 	bitRate      = "rate"
 	freeBytes    = "[free bytes]"
 	seed         = "[seed]"
@@ -31,6 +32,8 @@ func (a Action) parseValue(text string) (*float64, error) {
 	switch a.Value {
 	case lightTime:
 		return parseDelay(text)
+	case roundTrip:
+		return parseRoundTrip(text)
 	case bitRate:
 		return parseRate(text)
 	case percent:
@@ -53,6 +56,15 @@ func parseDelay(text string) (*float64, error) {
 		return nil, fmt.Errorf("the value of delay is a mission time of up to 30 days, such as 24m, or a number of ms, or 0 to undo it, and %q is not", text)
 	}
 	return new(float64(delay)), nil
+}
+
+// parseRoundTrip gives nanoseconds, like parseDelay.
+func parseRoundTrip(text string) (*float64, error) {
+	trip, err := time.ParseDuration(withUnit(text, "ms"))
+	if err != nil || trip < 0 || trip > time.Second {
+		return nil, fmt.Errorf("the value of distance is a wall time of up to 1s, such as 2ms, or 0 to undo it, and %q is not", text)
+	}
+	return new(float64(trip)), nil
 }
 
 // parseRate gives bit/s, which is also what a number with no unit is.

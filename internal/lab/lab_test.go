@@ -212,7 +212,10 @@ func TestAFailedStartNamesTheCauseAndLeavesNothingRunning(t *testing.T) {
 
 func TestCheckFault(t *testing.T) {
 	n := must(lab.Options{}.Plan())
+	n.Outposts[network.Mars].Replicas = network.InBuildings("a", "leader", "3")
 	for line, good := range map[string]bool{
+		"kill,mars@a,": true, "pause,mars@leader,": true, "kill,mars@b,": false, "kill,mars@,": false, "kill,luna@a,": false, "blackout,mars@a,": false,
+		"distance,mars,2ms": true, "distance,luna,0": true, "distance,mars@a,2ms": false, "distance,mars/1,2ms": false, "distance,mars,2s": false, "distance,mars,": false,
 		"blackout,mars,": true, "loss,earth-1>mars,2.5": true, "clock,luna,-5": true, "kill,mars/leader,": true, "flip,mars/3,": true,
 		"delay,mars,24m": true, "delay,mars,1440000": true, "delay,mars,1.44e+06": true, "delay,mars,0": true, "rate,mars,1 Mbit/s": true, "rate,mars,2e+06": true, "rate,mars,0": true,
 		"delay,mars,": false, "delay,mars,-1s": false, "delay,mars,721h": false, "delay,mars,NaN": false, "rate,mars,999": false, "rate,mars,0.1": false, "rate,mars,Inf": false, "rate,mars,1 MB/s": false,

@@ -28,9 +28,13 @@ type Options struct {
 	// The shape of a fresh network.
 	Network            *network.Network
 	Outposts, Replicas int
-	Speed              float64
-	BasePort           int
-	Leads              bool
+	// Buildings has one name for each replica of an outpost, in place of Replicas.
+	Buildings []string
+	// Distance is added to each round trip between an outpost's buildings.
+	Distance time.Duration
+	Speed    float64
+	BasePort int
+	Leads    bool
 	// These replace what the links of a minute or more have.
 	LinkRate    int64 // bit/s
 	Loss, Burst *float64
@@ -41,7 +45,7 @@ type Options struct {
 	// Credit, unless it is empty, is chosen at every outpost just before the scenario begins.
 	Credit string
 
-	// Dark names an outpost whose links are dark while the load of Steady runs.
+	// Dark names an outpost whose links are dark while the load of Steady or Peak runs.
 	Dark string
 
 	// The load.
@@ -89,6 +93,11 @@ func (o *Options) memoBytes() float64 { return o.RandomMemos * workload.RandomMe
 func (o *Options) freshNetwork() *network.Network {
 	n := network.Reference()
 	n = network.Scaled(cmp.Or(o.Outposts, len(n.Outposts)), cmp.Or(o.Replicas, len(n.Outposts[0].Replicas)))
+	if o.Buildings != nil {
+		for i := range n.Outposts {
+			n.Outposts[i].Replicas = network.InBuildings(o.Buildings...)
+		}
+	}
 	if o.Network != nil {
 		n = o.Network.Clone()
 	}
@@ -105,6 +114,6 @@ func (o *Options) freshNetwork() *network.Network {
 }
 
 func (o *Options) shapesNetwork() bool {
-	return o.Network != nil || o.Outposts != 0 || o.Replicas != 0 || o.Speed != 0 || o.BasePort != 0 ||
+	return o.Network != nil || o.Outposts != 0 || o.Replicas != 0 || o.Buildings != nil || o.Distance != 0 || o.Speed != 0 || o.BasePort != 0 ||
 		o.Leads || o.LinkRate != 0 || o.Loss != nil || o.Burst != nil
 }

@@ -26,16 +26,24 @@ const (
 	normalFactor  = 2
 )
 
-// Peak kills, and later pauses, the leader of one outpost in a burst of payments. One account is in half
-// of them, and clients send old payments again at the same rate.
+// Peak kills, and later pauses, the leader of one outpost in a burst of payments, with its building if it names one.
+// One account is in half of them, and clients send old payments again at the same rate.
 func Peak(ctx context.Context, o Options) (*Report, error) {
 	if o.Attach == "" && o.Network == nil {
 		o.Outposts, o.Speed = cmp.Or(o.Outposts, 1), cmp.Or(o.Speed, 1)
 	}
 	o.Rate, o.Duration = cmp.Or(o.Rate, burstRate), max(cmp.Or(o.Duration, peakDuration), shortestFailover)
 	payments := func(n *network.Network) int64 { return int64(o.Rate * n.Mission(o.Duration).Seconds()) }
-	return run(ctx, o, scenario{name: "peak", payments: payments, drive: func(r *rig) error {
+	return run(ctx, o, scenario{name: "peak", prepare: o.checkDark, payments: payments, drive: func(r *rig) error {
 		r.sleep(settleFor)
+		if o.Distance > 0 {
+			took, err := r.timeSync()
+			if err != nil {
+				return err
+			}
+			r.report.Figures.add("floor_ms", milliseconds(o.Distance+took))
+		}
+		r.abortOn(r.switchDark("blackout"))
 		r.enter("load", "sending %s payments a wall second, and as many old ones again, for %v", grouped(uint64(r.wallRate())), o.Duration)
 		waits, past := &waitsByTime{began: time.Now()}, newPastPayments(len(r.sites), r.options.Seed)
 		t := traffic{rate: r.wallRate(), batch: cmp.Or(o.Batch, 1), duration: o.Duration, timed: waits.add}
@@ -47,18 +55,21 @@ func Peak(ctx context.Context, o Options) (*Report, error) {
 		calm, turn := o.Duration/5, 2*o.Duration/5
 		for i, f := range leaderFaults {
 			if r.local() && r.sleep(time.Until(waits.began.Add(calm+time.Duration(i)*turn))) {
-				r.abortOn(r.interrupt(0, f.action, f.undo, min(leaderDown, turn/2)))
+				r.abortOn(r.interruptBuilding(0, f.action, f.undo, min(leaderDown, turn/2)))
 			}
 		}
 		if err := cmp.Or(fresh.wait(), resent.wait()); err != nil {
 			return err
 		}
+		r.abortOn(r.switchDark("restore"))
 		figures := &r.report.Figures
 		figures.add("offered_per_s", r.wallRate())
 		figures.add("resent_per_s", resent.perSecond(resent.total().repeated))
 		fresh.reportAnswers(figures)
-		normal := median(slices.Concat(waits.between(0, calm)...))
+		before := slices.Concat(waits.between(0, calm)...)
+		normal := median(before)
 		figures.add("calm_p50_ms", milliseconds(normal))
+		figures.add("calm_p99_ms", milliseconds(percentile(before, 99)))
 		if !r.local() {
 			r.caveat("no leader was stopped, as the replicas are not this machine's; ack_max_ms covers any that you stop")
 			return r.drain()
@@ -162,9 +173,11 @@ func disturbance(windows [][]time.Duration, limit time.Duration) (longest time.D
 }
 
 // median sorts waits, and gives 0 if there are none.
-func median(waits []time.Duration) time.Duration {
+func median(waits []time.Duration) time.Duration { return percentile(waits, 50) }
+
+func percentile(waits []time.Duration, percent int) time.Duration {
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0
 	}
-	return waits[len(waits)/2]
+	return waits[len(waits)*percent/100]
 }

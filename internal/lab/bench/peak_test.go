@@ -20,6 +20,17 @@ func TestPeak(t *testing.T) {
 	}
 }
 
+func TestPeakInThreeBuildings(t *testing.T) {
+	longtest.Only(t)
+	o := small(t, 1, 0)
+	o.Duration, o.Buildings, o.Distance = shortestFailover, []string{"a", "b", "c"}, 10*time.Millisecond
+	report, err := Peak(t.Context(), o)
+	got := fields(t, report, err, "floor_ms", "calm_p50_ms", "pause_wait_ms")
+	if got["calm_p50_ms"].(float64) < 10 || got["pause_wait_ms"].(float64) < 300 {
+		t.Errorf("the distance or the pause left no trace: %v", got)
+	}
+}
+
 func TestRecoveryLastsUntilTheLastSlowWindowHasEnded(t *testing.T) {
 	quick, slow := []time.Duration{1, 900, 1}, []time.Duration{1, 50, 50}
 	if longest, recovery := disturbance([][]time.Duration{quick, slow, quick, slow, quick}, 2); longest != 900 || recovery != 750 {

@@ -69,6 +69,9 @@ func (r *rig) open(s scenario) (err error) {
 	if err := r.chooseCredit(); err != nil {
 		return err
 	}
+	if err := r.setDistance(); err != nil {
+		return err
+	}
 	notes, err := r.lab.LoadContacts(r.ctx, o.Contacts)
 	if err != nil {
 		return err
@@ -103,7 +106,7 @@ func (r *rig) findNetwork(s scenario) (err error) {
 	switch {
 	case o.Attach == "":
 		r.network = o.freshNetwork()
-		return nil
+		return o.checkBuildings(r.network)
 	case s.openings != nil:
 		return fmt.Errorf("%w: %s needs a fresh network, and %s holds one already", ErrUsage, s.name, o.Attach)
 	case o.shapesNetwork():

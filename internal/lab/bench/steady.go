@@ -42,13 +42,7 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 		inTime := int64(o.Rate * n.Mission(o.Duration).Seconds())
 		return min(cmp.Or(o.Payments, inTime), cmp.Or(inTime, o.Payments))
 	}
-	checkDark := func(n *network.Network) error {
-		if o.Dark != "" && !slices.ContainsFunc(n.Outposts, func(p network.Outpost) bool { return p.Name == o.Dark }) {
-			return fmt.Errorf("%w: --dark needs an outpost's name, and there is no %q", ErrUsage, o.Dark)
-		}
-		return nil
-	}
-	return run(ctx, o, scenario{name: name, prepare: checkDark, payments: expected, drive: func(r *rig) error {
+	return run(ctx, o, scenario{name: name, prepare: o.checkDark, payments: expected, drive: func(r *rig) error {
 		payments := expected(r.network)
 		lasting := time.Duration(float64(payments) / r.wallRate() * float64(time.Second))
 		if lasting < shortest {
@@ -82,6 +76,13 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 		waits.report(&r.report.Figures)
 		return r.reportFinality(samples.samples)
 	}})
+}
+
+func (o *Options) checkDark(n *network.Network) error {
+	if o.Dark != "" && !slices.ContainsFunc(n.Outposts, func(p network.Outpost) bool { return p.Name == o.Dark }) {
+		return fmt.Errorf("%w: --dark needs an outpost's name, and there is no %q", ErrUsage, o.Dark)
+	}
+	return nil
 }
 
 // switchDark darkens or restores the links of the outpost that Options.Dark names, if any.

@@ -52,14 +52,19 @@ func WriteAnchor(dir string, a Anchor) error { return WriteTOML(filepath.Join(di
 // Faults are the emulated faults that a replica injects into itself. It reads them at start and on
 // SIGUSR1, and only in an emulated network.
 type Faults struct {
-	ClockOffset time.Duration `toml:"clock_offset_ns"`   // mission time added to its wall clock
-	IsolateIn   bool          `toml:"isolate_in"`        // it hears no other replica
-	IsolateOut  bool          `toml:"isolate_out"`       // no other replica hears it
-	FreeDisk    *int64        `toml:"free_disk_bytes"`   // the free space to pretend; nil for the real figure
-	FailFsync   bool          `toml:"fail_fsync"`        // every fsync fails
-	Vault       VaultFault    `toml:"vault,omitempty"`   // what is wrong with its vault, as it sees it
-	Reboots     uint64        `toml:"reboots,omitempty"` // how often its machine has been rebooted
-	Serial      uint64        `toml:"serial"`            // rises with each change; see ConfirmFaults
+	ClockOffset time.Duration `toml:"clock_offset_ns"` // mission time added to its wall clock
+	IsolateIn   bool          `toml:"isolate_in"`      // it hears no other replica
+	IsolateOut  bool          `toml:"isolate_out"`     // no other replica hears it
+	// IsolateBuilding spares the replicas of its own building from those two.
+	IsolateBuilding bool `toml:"isolate_building,omitempty"`
+	// Distance is the wall time that is added to a round trip to another building. Each end adds half.
+	Distance time.Duration `toml:"distance_ns,omitempty"`
+
+	FreeDisk  *int64     `toml:"free_disk_bytes"`   // the free space to pretend; nil for the real figure
+	FailFsync bool       `toml:"fail_fsync"`        // every fsync fails
+	Vault     VaultFault `toml:"vault,omitempty"`   // what is wrong with its vault, as it sees it
+	Reboots   uint64     `toml:"reboots,omitempty"` // how often its machine has been rebooted
+	Serial    uint64     `toml:"serial"`            // rises with each change; see ConfirmFaults
 }
 
 // ReadFaults reads the faults in a replica's folder. No file means none.

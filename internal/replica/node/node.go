@@ -78,12 +78,12 @@ func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(re
 	}
 	n.transport = tcp.New(tcp.Config{Slot: f.Slot, Listener: listener, Addresses: raftAddresses(f.Peers()), Credentials: f.TLS, Memory: n.memory, Log: log})
 	n.resources = append(n.resources, n.transport)
-	n.SetFaults(*n.host.faults.Load())
 	socket, err := udp.Listen(f.Network, f.Home, f.Slot, log)
 	if err != nil {
 		return nil, err
 	}
 	n.host.socket, n.resources = socket, append(n.resources, socket)
+	n.impairTransport()
 	joined, err := f.Newcomers()
 	if err != nil {
 		log.Warn("the folder's list of outposts that have joined is damaged, and will be made again from the ledger", "err", err)
@@ -137,6 +137,7 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 	}
 	n.FollowFile(moved)
 	n.dialMembers()
+	n.impairTransport()
 	return nil
 }
 
@@ -185,7 +186,27 @@ func (n *Node) Done() <-chan error { return n.failure }
 // SetFaults changes the emulated faults that the replica acts out.
 func (n *Node) SetFaults(f folder.Faults) {
 	n.host.faults.Store(&f)
-	n.transport.Isolate(f.IsolateIn, f.IsolateOut)
+	n.impairTransport()
+}
+
+// impairTransport follows the faults and the buildings. A replica that names no building has one to itself.
+func (n *Node) impairTransport() {
+	f, own := n.host.faults.Load(), n.host.socket.Addresses().Outposts[n.host.folder.Home]
+	all := network.FirstSlots(network.MaxReplicas)
+	impaired, cut := tcp.Faults{Distant: all, Delay: f.Distance / 2}, all
+	if building := own.Replicas[n.host.folder.Slot].Building; building != "" {
+		impaired.Distant &^= own.In(building)
+	}
+	if f.IsolateBuilding {
+		cut = impaired.Distant
+	}
+	if f.IsolateIn {
+		impaired.Deaf = cut
+	}
+	if f.IsolateOut {
+		impaired.Mute = cut
+	}
+	n.transport.SetFaults(impaired)
 }
 
 // TokenTime is the Replica's, except that an emulated network's tokens expire in real time, whatever its clocks show.

@@ -73,20 +73,22 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}, 
 			}
 		}
 	})
+	line := delayLine{deliver: func(msg []byte) { r.Deliver(from, msg) }}
 	err = readFrames(bufio.NewReaderSize(conn, bufferSize), func(begun []byte) {
-		if !t.deaf.Load() {
+		if !t.faults.Load().Deaf.Has(from) {
 			t.arriving[from][raftgroup.LaneOfLong(begun)].Add(1)
 		}
 	}, func(msg []byte) {
-		if !t.deaf.Load() {
-			r.Deliver(from, msg)
+		if f := t.faults.Load(); !f.Deaf.Has(from) {
+			line.pass(msg, f.delay(from))
 		}
 	})
+	line.drain()
 	if errors.Is(err, disk.ErrVersion) {
 		t.config.Log.Error("refused another replica", "slot", from, "error", err)
 		sleep(ctx, deadAfter) // or its next try would fill the log
 	}
-	if !t.deaf.Load() && !t.ended(conn) { // a peer that has a new certificate dials again, so there is no call for an election
+	if !t.faults.Load().Deaf.Has(from) && !t.ended(conn) { // a peer that has a new certificate dials again, so there is no call for an election
 		r.PeerDown(from)
 	}
 }

@@ -71,8 +71,8 @@ type Transport struct {
 	// senders is indexed by slot and lane. This replica's own slot has none.
 	senders [][]*sender
 	// arriving is indexed by slot.
-	arriving   []arrivals
-	deaf, mute atomic.Bool
+	arriving []arrivals
+	faults   atomic.Pointer[Faults]
 	// filled counts the connections that found maxHandshakes under way.
 	filled atomic.Uint64
 }
@@ -83,6 +83,7 @@ func New(c Config) *Transport {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	t := &Transport{config: c, senders: make([][]*sender, network.MaxReplicas), arriving: make([]arrivals, network.MaxReplicas)}
+	t.SetFaults(Faults{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for slot := range network.Slotted(t.senders) {
 		if slot == c.Slot {
@@ -99,7 +100,7 @@ func New(c Config) *Transport {
 
 // Send implements raftgroup.Transport.
 func (t *Transport) Send(to network.Slot, lane raftgroup.Lane, msg []byte) {
-	if !t.mute.Load() {
+	if !t.faults.Load().Mute.Has(to) {
 		t.senders[to][lane].enqueue(msg)
 	}
 }
@@ -128,12 +129,6 @@ func (t *Transport) keepAliveFor(peer network.Slot, r Receiver) byte {
 		return unlisted + byte(r.Tenure(peer))
 	}
 	return alive
-}
-
-// Isolate emulates a partition, by silently dropping what comes in or goes out.
-func (t *Transport) Isolate(in, out bool) {
-	t.deaf.Store(in)
-	t.mute.Store(out)
 }
 
 // Close closes every connection, and waits until the Receiver gets no more calls.

@@ -3,7 +3,9 @@ package tcp_test
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,12 +116,25 @@ func TestClosedPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 
 func TestMuteReplicaSendsNothing(t *testing.T) {
 	a, b, _, _ := pair(t)
-	a.Isolate(false, true)
+	a.SetFaults(tcp.Faults{Mute: network.SlotSet(0).With(1)})
 	a.Send(1, raftgroup.LaneControl, []byte("lost"))
 	reach(t, b, 0, a, raftgroup.LaneControl, []byte("still heard"))
-	a.Isolate(false, false)
+	a.SetFaults(tcp.Faults{})
 	if others := reach(t, a, 1, b, raftgroup.LaneControl, []byte("healed")); len(others) > 0 {
 		t.Fatalf("%q got through", others)
+	}
+}
+
+func TestADistantReplicasMessagesComeLateAndInOrder(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	a, b, _, _ := pair(t)
+	reach(t, a, 1, b, raftgroup.LaneLog, []byte("connected"))
+	b.SetFaults(tcp.Faults{Distant: network.SlotSet(0).With(0), Delay: delay})
+	sent := time.Now()
+	a.Send(1, raftgroup.LaneLog, []byte("first"))
+	before := reach(t, a, 1, b, raftgroup.LaneLog, []byte("second"))
+	if took := time.Since(sent); took < delay || !strings.Contains(fmt.Sprintf("%s", before), "first") {
+		t.Fatalf("the second message took %v, and came after %q", took, before)
 	}
 }
 
