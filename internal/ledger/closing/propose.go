@@ -87,7 +87,7 @@ func (l *Leader) seen(s entry.Outpost) entry.Number {
 			count = max(count, p.Final[s], p.arrived(s))
 		}
 	}
-	return count
+	return min(count, l.Streams.Count(s)) // trial: the kept debits relied only on what the copy holds
 }
 
 // incomplete reports whether the closer must wait for more of a stream: because it needs more, or
@@ -149,6 +149,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
 		c.Cuts[i].Floor = max(c.Cuts[i].Floor, c.Shown)
 	}
+	c.Shown = 1 // trial: serve as soon as the closing is decided
 	for s, count := range counts {
 		chain, err := l.Streams.Chain(entry.Outpost(s), count)
 		if err != nil {
