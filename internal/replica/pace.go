@@ -1,6 +1,12 @@
 package replica
 
-import "time"
+import (
+	"os"
+	"strconv"
+	"time"
+)
+
+var trialWay, _ = strconv.Atoi(os.Getenv("WAY"))
 
 // A command costs every replica an fsync and a dozen wake-ups, whatever it holds, so batches that arrive close
 // together share one. Among neighbours, commands leave as often as the machines get through them. The time that a
@@ -29,6 +35,9 @@ type pace struct {
 // ended takes the time that a command took, and the distance as it is now.
 func (p *pace) ended(took, distance time.Duration) {
 	p.distance = distance
+	if trialWay == 0 {
+		p.distance = 0
+	}
 	p.inFlight--
 	p.work += (min(max(took-p.distance, 0), longestGap) - p.work) / 16
 }
@@ -40,8 +49,11 @@ func (p *pace) gap() time.Duration {
 	if p.work < slowCommit {
 		gap -= quickCommit
 	}
+	if trialWay == 0 && p.work >= slowCommit {
+		return longestGap
+	}
 	if p.distance > 0 {
-		return max(gap, (p.distance+p.work)/commandsOnTheWay)
+		return max(gap, (p.distance+p.work)/time.Duration(trialWay))
 	}
 	return gap
 }
