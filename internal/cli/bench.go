@@ -79,6 +79,7 @@ type loadFlags struct {
 	Keys      string        `enum:"uuidv7,random" default:"uuidv7" help:"Keys that rise with time (uuidv7), or random ones."`
 	habitFlags
 	RandomMemos float64 `placeholder:"SHARE" help:"The share of payments, from 0 to 1, whose memo is 500 random bytes."`
+	References  bool    `help:"Put a UETR, an invoice number and, on half, a text in every memo."`
 }
 
 func (f *networkFlags) options() (o bench.Options, err error) {
@@ -116,7 +117,7 @@ func (f *loadFlags) options() (bench.Options, error) {
 	o.Payments, o.Duration, o.Rate, o.Accounts, o.Shares = f.Payments, f.Duration, f.Rate, f.Accounts, f.Shares
 	o.Scattered, o.Dormant = f.Scattered, f.Dormant
 	o.Batch, o.Clients, o.Join, o.Keys = f.Batch, f.Clients, f.Join, workload.KeyStyle(f.Keys)
-	o.Habits, o.RandomMemos = f.Habits, f.RandomMemos
+	o.Habits, o.RandomMemos, o.References = f.Habits, f.RandomMemos, f.References
 	switch {
 	case !(f.RandomMemos >= 0 && f.RandomMemos <= 1):
 		return o, usagef("--random-memos must be from 0 to 1")

@@ -60,6 +60,7 @@ type Options struct {
 	Join        bool
 	Keys        workload.KeyStyle
 	Habits      []workload.Habit
+	References  bool
 	RandomMemos float64 // the share of payments that have one
 	// sizes replaces the number of accounts at some outposts.
 	sizes map[entry.Outpost]int
@@ -83,7 +84,12 @@ func (o *Options) setDefaults() {
 }
 
 // memoBytes is what random memos add to the mean payment.
-func (o *Options) memoBytes() float64 { return o.RandomMemos * workload.RandomMemoBytes }
+func (o *Options) memoBytes() float64 {
+	if o.References {
+		return 32
+	}
+	return o.RandomMemos * workload.RandomMemoBytes
+}
 
 // freshNetwork is the network to start, still without addresses.
 func (o *Options) freshNetwork() *network.Network {

@@ -135,6 +135,9 @@ func (s *sender) draw(at *site, generator *workload.Generator) {
 	}
 	for keys := string(s.keys); keys != ""; keys = keys[workload.KeyBytes:] {
 		s.requests = append(s.requests, request{Payment: generator.Next(), key: keys[:workload.KeyBytes]})
+		if r := &s.requests[len(s.requests)-1]; s.rig.options.References {
+			r.Memo = workload.InMemo(r.key, r.Memo)
+		}
 		if s.rewrite != nil {
 			s.rewrite(&s.requests[len(s.requests)-1].Payment)
 		}
