@@ -46,7 +46,6 @@ import (
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
-	"meridian.example/meridian/internal/storage/spill"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -61,9 +60,6 @@ const (
 	banksDir    = "banks"
 	datedDir    = "dated"
 )
-
-// spillName is the name that the scratch file of advised and arrived credits has for a moment.
-const spillName = "spill"
 
 // Config is what a ledger is opened with.
 type Config struct {
@@ -157,7 +153,6 @@ type Ledger struct {
 	debts     paying.Debts
 
 	accountFiles *money.Folder
-	spill        *spill.Store
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
@@ -195,8 +190,6 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.streams.Spare, l.streams.Doubts = l.spare, doubts.Part.In(l.parts)
 	l.streams.Spendable = spendable.Part.In(l.parts)
 	l.accounts.Watches = c.Watches
-	l.spill = spill.New(c.FS, c.FS.PathJoin(c.Dir, spillName), c.Options.Memory.Share(memory.Credits))
-	l.accounts.SpillTo(l.spill)
 	table.Format = format
 	stamps := &l.order.Stamps
 	l.keys = &keying.Index{Home: c.Home, Format: format, Stamps: stamps, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery, Work: &l.work}
@@ -209,9 +202,9 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.own.Holds.Lock, l.own.Manager.Lock = l.mu.RLocker(), l.mu.RLocker()
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.clearer = &arriving.Clearer{
-		Format: format, State: arriving.Part.In(l.parts), Sums: arriving.SumsPart.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
+		Format: format, State: arriving.Part.In(l.parts), Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
 	}
-	l.clearer.Sums.SpillTo(l.spill)
+	arriving.SumsPart.In(l.parts).Accounts = l.accounts
 	l.batches = &paying.Applier{
 		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts, Credit: l.clearer.State,
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
@@ -221,7 +214,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.adviser = &advising.Adviser{
 		Membership: m, Format: format, Order: l.order, Accounts: l.accounts, Streams: l.streams, Recovery: l.recovery,
 		Adder:  advising.Adder{Founders: m.Founders, Home: c.Home, Credit: l.clearer.State, Accounts: l.accounts, Lock: l.mu.RLocker()},
-		Author: advising.Author{Home: c.Home, Grown: m.Outposts > m.Founders, Final: l.accounts, Store: l.spill},
+		Author: advising.Author{Home: c.Home, Grown: m.Outposts > m.Founders, Final: l.accounts},
 	}
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
@@ -314,7 +307,6 @@ func (l *Ledger) Close() error {
 }
 
 func (l *Ledger) closeStores() (err error) {
-	l.spill.Close()
 	if l.streams.Store != nil {
 		err = l.streams.Store.Close()
 	}

@@ -248,7 +248,6 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	if err := l.parts.Load(saved.parts); err != nil {
 		return nil, nil, err
 	}
-	l.clearer.Attach()
 	l.setSmallState(saved.State)
 	l.debts.Load(saved.Debts)
 	l.format.Set(format)

@@ -6,7 +6,6 @@
 //	streamstore/record  append-only files of checksummed records
 //	keys                the first answer to every request, under the client's key
 //	calendar            dated payments, in order of time
-//	spill               scratch space for tables by account that outgrow their memory
 //	block               the codec for entries, used on disk, on links and in the Raft log
 //
 // The two stores, streamstore and keys, give the same guarantees:

@@ -58,6 +58,15 @@ func (h *Header) Count(s entry.Outpost) entry.Number {
 	return h.Counts[s]
 }
 
+// Equal reports whether two headers, of which either may be nil, say the same.
+func (h *Header) Equal(o *Header) bool {
+	if h == o || h == nil || o == nil {
+		return h == o
+	}
+	return h.Through == o.Through && h.Author == o.Author && h.Receiver == o.Receiver && h.LastClosing == o.LastClosing && h.Grown == o.Grown &&
+		slices.Equal(h.Counts, o.Counts) && slices.Equal(h.Chains, o.Chains)
+}
+
 // Append encodes the header.
 func (h *Header) Append(dst []byte) []byte {
 	if h.Grown {

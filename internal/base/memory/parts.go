@@ -75,16 +75,13 @@ var callersLeast int64
 
 // The ledger's parts.
 var (
-	// Accounts is 60 bytes for a row, and the rest for an index of scattered numbers and for the chunks of advices.
+	// Accounts is 60 bytes for a row, and the rest for its advised credits: 16 at the author of an advice, and 12 at its receiver.
 	Accounts = declare(Part{Name: "accounts", Each: Account, Least: 76})
 	// Sums is a row and a flow for each half of a step, with the slack of their slices. A step touches at most mostSummed accounts.
 	Sums = declare(Part{Name: "sums", Each: Account, Least: 220})
 	// Terms is the rows of the accounts that have had a hold, a freeze, a closing or a limit. Its most has room for all four for 60,000 accounts.
 	// No row is refused: up to that most they cost the other parts loans, and beyond it they count like accounts past the promise.
 	Terms = declare(Part{Name: "terms", Most: 8 * MiB, Rank: Urgent})
-	// Credits is the totals by account of advised and arrived credits that are not final. What doesn't fit is on disk.
-	// Its most has room for 700,000 accounts at the author of an advice, or half as many at its receiver.
-	Credits = declare(Part{Name: "credits", Least: 1 * MiB, Most: 16 * MiB, PerGiB: 64 * MiB, Rank: Urgent})
 	// Merge is the entries that the final history has decoded ahead, or has yet to hash.
 	Merge = declare(Part{Name: "merge", Least: 20 * MiB})
 	// Deliveries is the pieces of a step, with those that were delivered for it.

@@ -51,7 +51,6 @@ func (ad *Adviser) sound() bool {
 
 // Follow takes in a step, before its work begins.
 func (ad *Adviser) Follow(next *intake.Step) error {
-	defer ad.Accounts.MergeHeaders()
 	if !ad.sound() {
 		ad.Withdraw()
 		return ad.draft(&intake.Step{})

@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/storage/spill"
 )
 
 // Streams is the entries that the outpost holds, at one moment.
@@ -68,8 +67,6 @@ type Author struct {
 	Grown bool
 	// Final is read by the background work, which holds no lock.
 	Final Accounts
-	// Store keeps the totals.
-	Store *spill.Store
 	// Drafts is replaced and never changed in place.
 	Drafts []Draft
 	// These are by receiver. Advices are not stored, since the next round writes them again.
@@ -108,7 +105,7 @@ func (a *Author) Schedule(o *Outlook) error {
 		if o.Behind&(1<<to) == 0 || to == a.Home {
 			// It may fall behind again, and a draft can stand for weeks of entries.
 			if a.advices[to], d.Goal, d.Due = nil, nil, 0; d.Summed == nil || d.Through <= o.Final.Stamp {
-				a.dropTotals(to)
+				a.totals[to] = nil
 				continue
 			}
 		} else if d.Goal == nil && o.Now >= d.Due {
@@ -164,7 +161,7 @@ func (a *Author) costOfSkipping(d *Draft, o *Outlook) int {
 	if d.Base == 0 {
 		return o.Accounts.Len()
 	}
-	return min(o.Accounts.Len(), o.StepEntries+a.totals[d.Receiver].rows.Len()/2)
+	return min(o.Accounts.Len(), o.StepEntries+a.totals[d.Receiver].len/2)
 }
 
 func (a *Author) startFromFinal(d *Draft, o *Outlook) {
@@ -182,17 +179,7 @@ func (a *Author) startFromFinal(d *Draft, o *Outlook) {
 	d.Summed[d.Receiver] = 0
 }
 
-func (a *Author) beginTotals(to entry.Outpost) {
-	a.dropTotals(to)
-	a.totals[to] = &totals{spill.Table[row]{Store: a.Store}}
-}
-
-func (a *Author) dropTotals(to entry.Outpost) {
-	if t := a.totals[to]; t != nil {
-		t.rows.Clear()
-		a.totals[to] = nil
-	}
-}
+func (a *Author) beginTotals(to entry.Outpost) { a.totals[to] = newTotals(to) }
 
 // reachBack finds who was paid between the base and the draft's start. It lists every account if that costs less than reading those entries.
 func (a *Author) reachBack(d *Draft, o *Outlook) error {
@@ -257,12 +244,7 @@ func (a *Author) Advices() (all [][]advice.Chunk) {
 }
 
 // Forget drops every draft.
-func (a *Author) Forget() {
-	for to := range entry.Outpost(len(a.totals)) {
-		a.dropTotals(to)
-	}
-	*a = Author{Home: a.Home, Grown: a.Grown, Final: a.Final, Store: a.Store}
-}
+func (a *Author) Forget() { *a = Author{Home: a.Home, Grown: a.Grown, Final: a.Final} }
 
 // Widen follows a roster that has grown.
 func (a *Author) Widen(outposts int) {

@@ -60,9 +60,9 @@ func TestALateRoundDoesNotWaitForAFinalizerThatIsFarBehind(t *testing.T) {
 func BenchmarkARound(b *testing.B) {
 	const accounts = 1_000_000
 	a := new(Author)
-	a.totals[1] = new(totals)
+	a.totals[1] = newTotals(1)
 	for i, n := range rand.New(rand.NewPCG(1, 0)).Perm(accounts) {
-		a.totals[1].rows.Set(entry.NewAccount(1, uint32(n+1)), row{entry.Total{Lo: 3000_00}, entry.Stamp(i + 2)})
+		a.totals[1].set(entry.NewAccount(1, uint32(n+1)), row{entry.Total{Lo: 3000_00}, entry.Stamp(i + 2)})
 	}
 	for _, changed := range []entry.Stamp{accounts, 1000} {
 		b.Run(fmt.Sprint(int(changed)), func(b *testing.B) {

@@ -5,21 +5,22 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/storage/spill"
 )
 
 // Copy is the drafts' totals at one moment.
 type Copy []copiedTotals
 
 type copiedTotals struct {
-	rows  *spill.View[row]
-	based bool
+	frozen totals
+	of     *totals
+	based  bool
 }
 
 // Copy freezes the totals, for a snapshot. No Work may be running.
 func (a *Author) Copy() (c Copy) {
 	for _, d := range a.Drafts {
-		c = append(c, copiedTotals{a.totals[d.Receiver].rows.Freeze(), d.Base != 0})
+		t := a.totals[d.Receiver]
+		c = append(c, copiedTotals{totals{t.home, t.rows.Freeze(), t.high.Freeze(), t.len}, t, d.Base != 0})
 	}
 	return c
 }
@@ -28,16 +29,13 @@ func (a *Author) Copy() (c Copy) {
 func (c Copy) Write(w io.Writer) error {
 	var buf []byte
 	for _, totals := range c {
-		for id, r := range totals.rows.All {
+		for id, r := range totals.frozen.all() {
 			if buf = wire.Uint(wire.Uint(wire.Uint(buf[:0], id), r.total.Hi), r.total.Lo); totals.based {
 				buf = wire.Int(buf, r.paid)
 			}
 			if _, err := w.Write(buf); err != nil {
 				return err
 			}
-		}
-		if err := totals.rows.Err(); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -46,7 +44,8 @@ func (c Copy) Write(w io.Writer) error {
 // Close must follow the last Write.
 func (c Copy) Close() {
 	for _, totals := range c {
-		totals.rows.Close()
+		totals.of.rows.Thaw(totals.frozen.rows)
+		totals.of.high.Thaw(totals.frozen.high)
 	}
 }
 
@@ -65,7 +64,7 @@ func (a *Author) Read(drafts []Draft, from *wire.Reader) {
 			paid = entry.Stamp(r.Int())
 		}
 		if t := a.totals[id.Home()]; t != nil {
-			t.rows.Set(id, row{total, paid})
+			t.set(id, row{total, paid})
 		} else {
 			r.Fail()
 		}

@@ -57,9 +57,9 @@ type readChunk struct {
 	credits []advice.Credit
 }
 
-// advisedAccount is an account with one of its advices.
+// advisedAccount is an account with its total in one advice.
 type advisedAccount struct {
-	id     entry.Account
+	advice.Credit
 	advice *advice.Header
 }
 
@@ -126,12 +126,12 @@ func (w *addition) addToStanding(before []entry.Number, oldest entry.Stamp) erro
 		if err != nil {
 			return err
 		}
-		err = w.sum(s, max(before[s], advised), func(id entry.Account, add func(*advice.Header)) {
+		err = w.sum(s, max(before[s], advised), func(id entry.Account, add func(advisedAccount)) {
 			w.Lock.Lock()
-			h := w.Accounts.StandingAdvice(id)
+			h, total := w.Accounts.StandingAdvice(id)
 			w.Lock.Unlock()
 			if h != nil {
-				add(h)
+				add(advisedAccount{advice.Credit{Account: id, Total: total}, h})
 			}
 		})
 		if err != nil {
@@ -143,7 +143,7 @@ func (w *addition) addToStanding(before []entry.Number, oldest entry.Stamp) erro
 
 // addToOvertaken sums all that has cleared beyond some chunks, for the accounts to which they are news.
 func (w *addition) addToOvertaken(chunks [][]byte) error {
-	news, after := map[entry.Account][]*advice.Header{}, slices.Clone(w.cleared)
+	news, after := map[entry.Account][]advisedAccount{}, slices.Clone(w.cleared)
 	for _, chunk := range chunks {
 		c, listed, err := advice.Read(chunk, w.Founders)
 		if err != nil {
@@ -154,16 +154,19 @@ func (w *addition) addToOvertaken(chunks [][]byte) error {
 		fresh := slices.DeleteFunc(slices.Clone(listed), w.Accounts.HasCleared)
 		w.Lock.Unlock()
 		for _, credit := range fresh {
-			news[credit.Account] = append(news[credit.Account], c.Header)
+			// A repeat of a chunk is no news once the first has been taken, so its later credits must not be added again.
+			if !slices.ContainsFunc(news[credit.Account], func(a advisedAccount) bool { return a.Credit == credit && a.advice.Equal(c.Header) }) {
+				news[credit.Account] = append(news[credit.Account], advisedAccount{credit, c.Header})
+			}
 		}
 		for s := 0; s < len(after) && len(fresh) > 0; s++ {
 			after[s] = min(after[s], c.Count(entry.Outpost(s)))
 		}
 	}
 	for s := range entry.Outpost(len(after)) {
-		err := w.sum(s, after[s], func(id entry.Account, add func(*advice.Header)) {
-			for _, h := range news[id] {
-				add(h)
+		err := w.sum(s, after[s], func(id entry.Account, add func(advisedAccount)) {
+			for _, a := range news[id] {
+				add(a)
 			}
 		})
 		if err != nil {
@@ -174,16 +177,17 @@ func (w *addition) addToOvertaken(chunks [][]byte) error {
 }
 
 // sum reads a stream's cleared entries above the count after. It adds each credit to those advices of its payee that end before it.
-func (w *addition) sum(s entry.Outpost, after entry.Number, advicesOf func(entry.Account, func(*advice.Header))) error {
+func (w *addition) sum(s entry.Outpost, after entry.Number, advicesOf func(entry.Account, func(advisedAccount))) error {
 	var extended []*advice.Header
 	seen := map[*advice.Header]bool{}
 	err := w.streams.Scan(s, entry.Range{First: after + 1, Last: w.cleared[s]}, func(entries []entry.Entry) {
 		var e *entry.Entry
-		add := func(h *advice.Header) {
+		add := func(to advisedAccount) {
+			h := to.advice
 			if e.Stamp <= h.Through {
 				return
 			}
-			if w.add(advisedAccount{e.To, h}, e.Amount); !seen[h] {
+			if w.add(to, e.Amount); !seen[h] {
 				seen[h], extended = true, append(extended, h)
 			}
 		}
@@ -246,6 +250,6 @@ func (ad *Adviser) InstallAdded(a *Added) {
 		}
 	}
 	for _, l := range a.later {
-		ad.Accounts.AddLater(l.id, l.advice, l.sum)
+		ad.Accounts.AddLater(l.advice, l.Credit, l.sum)
 	}
 }

@@ -11,8 +11,7 @@ import (
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
 
-// The miner's is the first of more totals than a replica keeps in memory, so it is on disk whenever it is needed.
-func TestAnAdviceThatIsOnDiskCanBeSpentAndSurvivesARestart(t *testing.T) {
+func TestALargeAdviceCanBeSpentAndSurvivesARestart(t *testing.T) {
 	longtest.Slow(t)
 	x := newConjunction(t)
 	h, credits := x.read(x.wages(300))

@@ -2,35 +2,22 @@ package advising
 
 import (
 	"io"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 	"unsafe"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/money"
-	"meridian.example/meridian/internal/storage/spill"
 )
 
 const wages = 200_000
 
-// shortOfMemory gives the store of a replica whose budget has nothing to lend.
-func shortOfMemory(t *testing.T) *spill.Store {
-	budget := memory.New(0)
-	budget.Resize(0)
-	store := spill.New(vfs.Default, filepath.Join(t.TempDir(), "spill"), budget.Share(memory.Credits))
-	t.Cleanup(store.Close)
-	return store
-}
-
-func authorOfWages(t *testing.T) *Author {
-	a := &Author{Drafts: []Draft{{Receiver: 1, Base: 1}}, Store: shortOfMemory(t)}
+func authorOfWages() *Author {
+	a := &Author{Drafts: []Draft{{Receiver: 1, Base: 1}}}
 	a.beginTotals(1)
 	paid := payments{to: a.totals[1]}
 	for n := range uint32(wages) {
@@ -63,7 +50,7 @@ func heapEach() int64 {
 }
 
 func TestAnAdvisedAccountTakesThePromisedMemoryAtTheAuthor(t *testing.T) {
-	before, a := heapEach(), authorOfWages(t)
+	before, a := heapEach(), authorOfWages()
 	if kept := heapEach() - before + int64(unsafe.Sizeof(money.Account{})); kept > memory.Accounts.Least {
 		t.Errorf("its row, its total and its advice take %d bytes", kept)
 	}
@@ -71,17 +58,15 @@ func TestAnAdvisedAccountTakesThePromisedMemoryAtTheAuthor(t *testing.T) {
 }
 
 func TestAnAdvisedAccountTakesThePromisedMemoryAtTheReceiver(t *testing.T) {
-	a := authorOfWages(t)
+	a := authorOfWages()
 	for name, newsPerChunk := range map[string]int{"whole chunks": advice.ChunkAccounts, "a chunk for each account": 1} {
 		before, accounts := heapEach(), money.New(1)
-		accounts.SpillTo(shortOfMemory(t))
 		for _, chunk := range a.advices[1] {
 			_, credits, _ := advice.Read(chunk.Encoded, 2)
 			for news := range slices.Chunk(credits, newsPerChunk) {
 				h, _ := advice.HeaderOf(chunk.Encoded, 2)
 				accounts.Clear(h, news)
 			}
-			accounts.MergeHeaders()
 		}
 		if kept := heapEach() - before; kept > memory.Accounts.Least {
 			t.Errorf("with %s, its row and its total take %d bytes", name, kept)
@@ -107,7 +92,7 @@ func (s *sampler) Write(data []byte) (int, error) {
 }
 
 func TestASnapshotMakesNoCopyOfTheTotals(t *testing.T) {
-	a := authorOfWages(t)
+	a := authorOfWages()
 	before, frozen := heapEach(), a.Copy()
 	defer frozen.Close()
 	var heap sampler
@@ -118,7 +103,7 @@ func TestASnapshotMakesNoCopyOfTheTotals(t *testing.T) {
 }
 
 func TestASnapshotOfTheTotalsLeavesLittleGarbage(t *testing.T) {
-	a := authorOfWages(t)
+	a := authorOfWages()
 	size, frozen := uint64(len(encoded(t, a))), a.Copy()
 	defer frozen.Close()
 	var before, after runtime.MemStats

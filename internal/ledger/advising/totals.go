@@ -2,17 +2,33 @@ package advising
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/radix"
-	"meridian.example/meridian/internal/storage/spill"
+	"meridian.example/meridian/internal/base/table"
 )
 
 // totals is the credits of one outpost's accounts, as far as a draft has summed. If the draft has a base, they have rows
 // only for the accounts that were paid since it began. Any other account's total is its final credits.
-type totals struct{ rows spill.Table[row] }
+type totals struct {
+	home entry.Outpost
+	// rows take 16 bytes, and are ranked with the last paid first. high has the few high words that aren't zero.
+	rows *table.Paged[storedRow]
+	high *table.Paged[uint64]
+	len  int
+}
+
+func newTotals(home entry.Outpost) *totals {
+	return &totals{home: home, rows: new(table.Paged[storedRow]), high: new(table.Paged[uint64])}
+}
+
+type storedRow struct {
+	low  uint64
+	paid entry.Stamp
+}
 
 type row struct {
 	total entry.Total
@@ -20,10 +36,41 @@ type row struct {
 	paid entry.Stamp
 }
 
-// Rank implements spill.Row. It puts the last paid first.
-func (r row) Rank() int64 { return -int64(r.paid) }
+func (t *totals) unpack(n uint32, r storedRow) row {
+	high, _ := t.high.Get(n)
+	return row{entry.Total{Hi: high, Lo: r.low}, r.paid}
+}
 
-// atOnce is how many accounts are worked on together. They take 5 MiB, and may cost a pass over all the totals that are on disk.
+func (t *totals) get(id entry.Account) (row, bool) {
+	r, found := t.rows.Get(id.Number())
+	return t.unpack(id.Number(), r), found
+}
+
+func (t *totals) set(id entry.Account, r row) {
+	if _, found := t.rows.Get(id.Number()); !found {
+		t.len++
+	}
+	if t.rows.Set(id.Number(), storedRow{r.total.Lo, r.paid}, -int64(r.paid), table.Now); r.total.Hi != 0 {
+		t.high.Set(id.Number(), r.total.Hi, 0, table.Now)
+	} else {
+		t.high.Delete(id.Number(), table.Now)
+	}
+}
+
+// paidFrom goes, in order, through the rows that were paid at or after a stamp. The caller may set those that it has been given.
+func (t *totals) paidFrom(stamp entry.Stamp) iter.Seq2[entry.Account, row] {
+	return func(yield func(entry.Account, row) bool) {
+		for n, r := range t.rows.UpTo(-int64(stamp)) {
+			if r.paid >= stamp && !yield(entry.NewAccount(t.home, n), t.unpack(n, r)) {
+				return
+			}
+		}
+	}
+}
+
+func (t *totals) all() iter.Seq2[entry.Account, row] { return t.paidFrom(-math.MaxInt64) }
+
+// atOnce is how many accounts are worked on together. They take 5 MiB.
 const atOnce = 1 << 16
 
 // payments changes totals in order of account, so that each page is fetched once for many rows. It must be flushed.
@@ -48,7 +95,7 @@ func (ps *payments) add(p payment) {
 }
 
 func (ps *payments) flush() {
-	rows, keys := &ps.to.rows, make([]uint64, len(ps.waiting))
+	keys := make([]uint64, len(ps.waiting))
 	for i, p := range ps.waiting {
 		keys[i] = uint64(p.payee)<<32 | uint64(i)
 	}
@@ -60,7 +107,7 @@ func (ps *payments) flush() {
 	payees = slices.Compact(payees)
 	var finals []entry.Total
 	for i, id := range payees {
-		old, found := rows.Get(id)
+		old, found := ps.to.get(id)
 		r := old
 		if !found && ps.final != nil {
 			if finals == nil {
@@ -74,7 +121,7 @@ func (ps *payments) flush() {
 			r.total.Add(p.amount)
 		}
 		if !found || r != old {
-			rows.Set(id, r)
+			ps.to.set(id, r)
 		}
 	}
 	ps.waiting = ps.waiting[:0]
@@ -111,12 +158,12 @@ func (t *totals) skipToFinal(accounts Accounts, stamp entry.Stamp) {
 	flush := func() {
 		for i, final := range accounts.FinalCreditsOf(ids) {
 			if final != rows[i].total {
-				t.rows.Set(ids[i], row{final, max(rows[i].paid, stamp)})
+				t.set(ids[i], row{final, max(rows[i].paid, stamp)})
 			}
 		}
 		ids, rows = ids[:0], rows[:0]
 	}
-	for id, r := range t.rows.All() {
+	for id, r := range t.all() {
 		if ids, rows = append(ids, id), append(rows, r); len(ids) == atOnce {
 			flush()
 		}
@@ -127,7 +174,7 @@ func (t *totals) skipToFinal(accounts Accounts, stamp entry.Stamp) {
 // paidAfter lists the accounts that were paid after a stamp, in order, and counts them.
 func (t *totals) paidAfter(base entry.Stamp, count *int) iter.Seq[advice.Credit] {
 	return func(yield func(advice.Credit) bool) {
-		for id, r := range t.rows.UpTo(row{paid: base + 1}.Rank()) {
+		for id, r := range t.paidFrom(base + 1) {
 			if *count++; !yield(advice.Credit{Account: id, Total: r.total}) {
 				return
 			}

@@ -50,7 +50,7 @@ func (a *Author) Begin(streams Streams, lastClosing uint64, limit int) Work {
 				r.Listed += d.Listed
 			}
 		}
-		return r, a.Store.Err()
+		return r, nil
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 type Clearer struct {
 	Format   *formats.Current
 	State    *State
-	Sums     *Sums
 	Order    *order.State
 	Accounts *money.Accounts
 	Streams  *streams.Held
@@ -128,7 +127,6 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 	for i, choice := range summed.choices {
 		s.Note(choice.stream, choice.number, &summed.choices[i].entry)
 	}
-	c.Sums.shrink()
 	switch {
 	case s.Counts == nil:
 	case summed.counts == nil: // the step met a conflict
@@ -137,11 +135,7 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 		s.Counts, s.Lagging = slices.Clone(final), true
 		s.Counts[c.Streams.Home] = 0
 	default:
-		for _, id := range summed.credits.paid {
-			credit := *summed.credits.sums.Find(id)
-			before, after := c.Sums.change(id, func(r row) row { return row{r.cleared.Plus(credit), r.spent} })
-			c.Accounts.Arrive(id, before, after)
-		}
+		c.Accounts.Arrive(summed.arrived)
 		reached := slices.Clone(summed.counts)
 		for stream := range summed.counts {
 			if summed.ending && entry.Outpost(stream) != c.Streams.Home { // the final history may have passed all that had cleared
@@ -152,35 +146,20 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 			reached[stream] = max(reached[stream], count)
 		}
 		s.Counts, s.Through, s.Lagging, s.Reached = summed.counts, summed.through, summed.More, reached
-		s.Overreached = s.Overreached && (s.Lagging || c.Sums.short == 0)
-	}
-	c.Attach()
-}
-
-// Attach shows the sums to the accounts, unless there are none. It must follow the loading of a snapshot.
-func (c *Clearer) Attach() {
-	if c.Accounts.Arrivals = nil; c.Sums.live > 0 {
-		c.Accounts.Arrivals = c.Sums
+		s.Overreached = s.Overreached && (s.Lagging || !c.Accounts.SpentMoreThanArrived())
 	}
 }
 
 // Withdraw stops the clearing, and takes back the arrived money that is unspent.
 func (c *Clearer) Withdraw() {
-	for id := range c.Sums.accounts {
-		c.Sums.set(id, row{spent: c.Accounts.WithdrawArrived(id)})
-	}
+	c.Accounts.WithdrawArrived()
 	c.State.Counts, c.State.Through, c.State.Lagging, c.State.Ending = nil, nil, false, false
-	c.Attach()
 }
 
 // Forget takes back all arrived money, spent or not. It is for an outpost that is being restored.
 func (c *Clearer) Forget() {
-	for id := range c.Sums.accounts {
-		before, after := c.Sums.set(id, row{})
-		c.Accounts.Arrive(id, before, after)
-	}
+	c.Accounts.ForgetArrived()
 	*c.State = State{Choices: c.State.Choices}
-	c.Attach()
 }
 
 // EndSumming lets a restored outpost serve, once all has cleared that its kept entries and its tail can have spent. That

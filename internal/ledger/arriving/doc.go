@@ -4,7 +4,7 @@
 // well before the outpost's next entry. Nothing clears while a closing is promised or a fork is suspected. What is unspent is
 // then withdrawn, and what is spent stays until final credits take its place. Choosing to wait again withdraws nothing.
 //
-// It has two parts of the ledger. State has every outpost's choices, and a cursor in each stream. Sums has the
+// State has every outpost's choices, and a cursor in each stream. The accounts have the
 // credits between the final history and those cursors, by account. A Clearer moves both. Its caller must:
 //   - call Follow at each step, run the Work that Begin gives after that step's intake, and pass the result to Install
 //     before it settles what the step has made final;

@@ -1,6 +1,7 @@
 package arriving
 
 import (
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/base/table"
@@ -66,7 +67,6 @@ func (t *tally) walk(entries entry.Packed, goal entry.Stamp, visit func(entry.Ac
 // addWhole ends a step's sums. The intake has summed all the entries that it saw, and in a catch-up those are nearly
 // the ones that clear. Walking only the difference saves two thirds of the cost (journal/credit-on-arrival.md).
 func (t *tally) addWhole(in *intake.Result) {
-	defer func() { t.paid = radix.Sorted(t.paid) }() // so that each page of the Sums is fetched once
 	type name struct {
 		stream entry.Outpost
 		first  entry.Number
@@ -102,4 +102,14 @@ func (t *tally) addWhole(in *intake.Result) {
 			t.walk(run.Entries, history.Endless, t.subtract)
 		}
 	}
+}
+
+// list gives the sums in order of account, so that neighbouring rows are changed together.
+func (t *tally) list() []advice.Credit {
+	t.paid = radix.Sorted(t.paid)
+	credits := make([]advice.Credit, len(t.paid))
+	for i, id := range t.paid {
+		credits[i] = advice.Credit{Account: id, Total: *t.sums.Find(id)}
+	}
+	return credits
 }

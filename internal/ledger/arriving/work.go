@@ -3,6 +3,7 @@ package arriving
 import (
 	"slices"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/intake"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -23,11 +24,13 @@ type Summed struct {
 	counts         []entry.Number
 	through        []entry.Stamp
 	credits        *tally
-	choices        []heldChoice
+	// arrived has the sum of each account that the tally has paid, in order.
+	arrived []advice.Credit
+	choices []heldChoice
 }
 
 // Credits reports whether it lets any account spend more.
-func (s *Summed) Credits() bool { return s.credits != nil && len(s.credits.paid) > 0 }
+func (s *Summed) Credits() bool { return len(s.arrived) > 0 }
 
 // Counts is what State.Counts will be, or nil if nothing clears.
 func (s *Summed) Counts() []entry.Number { return s.counts }
@@ -156,6 +159,7 @@ func (p *plan) sum(s *Summed, view *streamstore.View, in *intake.Result) error {
 		s.counts[stream], s.through[stream] = c.count, c.through
 	}
 	s.credits.addWhole(in)
+	s.arrived = s.credits.list()
 	return nil
 }
 

@@ -45,9 +45,6 @@ type Accounts struct {
 	// Watches, if set, hears of every account that changes.
 	Watches *watch.Index
 
-	// Arrivals is nil while no account has credits that cleared on arrival. Nothing may be unsettled unless it is.
-	Arrivals Arrivals
-
 	// Format is the outpost's.
 	Format *formats.Current
 	// Unreserved gives the lowest number from n on that is no bank's.
@@ -61,11 +58,12 @@ type Accounts struct {
 	home  entry.Outpost
 	names names.Store
 	// unread is the first error of Name.
-	unread  error
-	cleared cleared
-	// sum adds up the hashes of all accounts, except those in changed, and creditsSum those of all their final credits.
-	sum, creditsSum uint64
-	changed         []change
+	unread   error
+	cleared  cleared
+	arrivals arrivedSums
+	// shown adds up the hashes of all accounts, except the rows' own hashes of those in changed.
+	shown   hashes
+	changed []change
 	// Those sums lack unshown, and the effect of installing, which is the last Install or nil.
 	unshown    hashes
 	installing *installation
@@ -84,6 +82,7 @@ func New(home entry.Outpost) *Accounts {
 			f(i)
 		}
 	}}
+	as.cleared.advisedSums, as.arrivals = newAdvisedSums(), newArrivedSums()
 	as.table.home, as.table.parallel = home, func(n int, f func(int)) { as.Parallel(n, f) }
 	return as
 }
@@ -132,8 +131,8 @@ func (as *Accounts) Name(a *Account) string {
 	return name
 }
 
-// Err is the first error of Name, or else AdvisedErr.
-func (as *Accounts) Err() error { return cmp.Or(as.unread, as.AdvisedErr()) }
+// Err is the first error of Name.
+func (as *Accounts) Err() error { return as.unread }
 
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
@@ -169,11 +168,12 @@ func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
 
 // Copy is some accounts at one moment, for one checkpoint. Later changes leave it alone.
 type Copy struct {
+	home    entry.Outpost
 	ids     []entry.Account
 	rows    iter.Seq2[int, *Account]
 	high    *highWords
 	names   names.Checkpoint
-	advised advisedCopy
+	advised advisedSums
 }
 
 // copy takes next to no time, however many accounts there are. The caller must exclude all others
@@ -183,7 +183,7 @@ func (as *Accounts) copy(rows table.Bits) Copy {
 	as.Hash() // now no row changes without an Edit, so the rows can be read without the lock
 	return Copy{
 		ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, rows), high: as.high.clone(), names: as.names.Checkpoint(),
-		advised: as.cleared.freeze(),
+		advised: as.cleared.freeze(), home: as.home,
 	}
 }
 

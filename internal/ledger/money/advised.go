@@ -1,12 +1,11 @@
 package money
 
 import (
-	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 )
 
 // advised is one account's advised credits. It is void if advice is nil.
@@ -30,23 +29,47 @@ func (c advised) hash(id entry.Account) uint64 {
 	return mix(hashTotal(id, c.total)^3*hashTotal(id, c.later)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
 }
 
-// ahead is by how much c exceeds the account's final credits.
-func (as *Accounts) ahead(id entry.Account, c advised) entry.Total {
-	final := as.sumsOf(id).credits
-	return c.total.Max(final).Minus(final)
+// withLater is the advised credits with the arrived ones beyond them.
+func (c advised) withLater() entry.Total { return c.total.Plus(c.later) }
+
+// excess is by how much one total exceeds another, or zero.
+func excess(t, over entry.Total) entry.Total { return t.Max(over).Minus(over) }
+
+// advisedAt gives an account's advised credits, which may be void.
+func (as *Accounts) advisedAt(id entry.Account) advised {
+	if id.Home() != as.home {
+		return advised{}
+	}
+	as.table.update(id)
+	return as.cleared.get(id.Number())
 }
 
-// aheadWithLater is by how much c and the arrived credits beyond it exceed the account's final credits.
-func (as *Accounts) aheadWithLater(id entry.Account, c advised) entry.Total {
-	return as.ahead(id, advised{total: c.total.Plus(c.later)})
+// ahead is by how much c exceeds the account's final credits.
+func (as *Accounts) ahead(id entry.Account, c advised) entry.Total {
+	return excess(c.total, as.FinalCredit(id))
 }
 
 // advise replaces an account's advised credits, and changes what it can spend to match.
 func (as *Accounts) advise(id entry.Account, old, to advised) {
 	a := as.change(id)
-	unadvised := as.high.sums(id, a).credits.Plus(as.arrived(id))
-	a.Available += newlySpendable(old.total.Plus(old.later), to.total.Plus(to.later), unadvised)
-	as.cleared.replace(id, old, to)
+	as.shown = as.shown.plus(as.readvise(id, a, as.high.sums(id, a).credits, old, to, as.cleared.admit(to.advice, to.withdrawn), table.Now))
+}
+
+// readvise is advise for a row that is being changed, which has those final credits. It gives what that adds to the hashes beside the row's own.
+func (as *Accounts) readvise(id entry.Account, a *Account, final entry.Total, old, to advised, header uint32, when table.When) hashes {
+	a.Available += newlySpendable(old.withLater(), to.withLater(), final.Plus(as.arrivals.get(id.Number()).ahead()))
+	as.cleared.set(id.Number(), to, header, when)
+	return hashes{advised: to.hash(id) - old.hash(id)}
+}
+
+// eachAdvised visits the accounts that have an advice, which may be changed meanwhile.
+func (as *Accounts) eachAdvised(visit func(entry.Account, advised)) {
+	as.Finish()
+	for n, c := range as.cleared.all {
+		id := entry.NewAccount(as.home, n)
+		as.Warm(id, id)
+		visit(id, c)
+	}
 }
 
 // Coverage says how far all the credits of each own account can be spent. The caller keeps it up to date.
@@ -68,7 +91,7 @@ func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
 
 // HasCleared reports whether an advice's credit is no news to its account.
 func (as *Accounts) HasCleared(credit advice.Credit) bool {
-	if c := as.cleared.get(credit.Account); c.advice != nil {
+	if c := as.advisedAt(credit.Account); c.advice != nil {
 		return !c.withdrawn && c.total == credit.Total
 	}
 	return as.FinalCredit(credit.Account) == credit.Total
@@ -81,7 +104,7 @@ func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) 
 	for i, credit := range credits {
 		soon, later := Upcoming(credits, i)
 		as.Warm(soon.Account, later.Account)
-		if old := as.cleared.get(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
+		if old := as.advisedAt(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
 			// What was spent of the old advice and its later credits together may be more than either the old advice or the arrivals have alone.
 			if old.later != (entry.Total{}) && as.needs(credit.Account, old, 0) && (as.Relied == nil || as.Relied.Through < h.Through) {
 				as.Relied = h
@@ -104,7 +127,7 @@ func unspent(available entry.Amount, ahead entry.Total) entry.Amount {
 
 // noteReliance follows a debit that is about to be made.
 func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
-	c := as.cleared.get(id)
+	c := as.advisedAt(id)
 	if c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
 		return
 	}
@@ -124,11 +147,11 @@ func (as *Accounts) Withdraw() {
 	if !as.cleared.standing {
 		return
 	}
-	for id, c := range as.cleared.all {
-		if as.Warm(id, id); !c.withdrawn {
+	as.eachAdvised(func(id entry.Account, c advised) {
+		if !c.withdrawn {
 			as.withdraw(id, c)
 		}
-	}
+	})
 	as.cleared.standing = false
 }
 
@@ -146,70 +169,18 @@ func (as *Accounts) withdraw(id entry.Account, c advised) {
 // RelyOn puts h in the place of every advice. It follows a Withdraw, when a closing has made sure that
 // the credits up to h's stamp reach what has been spent.
 func (as *Accounts) RelyOn(h *advice.Header) {
-	for id, c := range as.cleared.all {
-		as.cleared.replace(id, c, advised{total: c.total, advice: h, later: c.later, withdrawn: c.withdrawn})
-	}
+	as.eachAdvised(func(id entry.Account, c advised) {
+		as.advise(id, c, advised{total: c.total, advice: h, later: c.later, withdrawn: c.withdrawn})
+	})
 	as.Relied = h
 }
 
 // ForgetAdvices takes back all advised money, spent or not. It is for an outpost that will not
 // serve until the credits that it has spent are final.
 func (as *Accounts) ForgetAdvices() {
-	for id, c := range as.cleared.all {
-		as.Warm(id, id)
-		as.advise(id, c, advised{})
-	}
+	as.eachAdvised(func(id entry.Account, c advised) { as.advise(id, c, advised{}) })
 	as.cleared.reset()
 	as.Relied = nil
-}
-
-// Confirm ends the advices that the final history has passed, now that all up to reached is settled.
-// It gives the lowest account, if any, whose final credits fall short of such an advice.
-func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
-	if cl := &as.cleared; cl.oldest != 0 && cl.oldest <= reached {
-		if short = as.endConfirmed(reached); short != 0 {
-			by = cl.get(short).advice
-		}
-		cl.trim()
-	}
-	if by == nil && as.Relied != nil && as.Relied.Through <= reached {
-		as.Relied = nil
-	}
-	return short, by
-}
-
-// sharePages is how many pages of advised credits repay waking a thread.
-const sharePages = 32
-
-// endConfirmed ends the advices that the final history has passed and borne out. It gives the lowest account whose
-// advice it has passed and not borne out, or 0. One step can pass a million, so threads share them.
-func (as *Accounts) endConfirmed(reached entry.Stamp) entry.Account {
-	cl := &as.cleared
-	as.table.expectOwn(cl.rows.Len())
-	var ended atomic.Uint64
-	shares := slices.Collect(slices.Chunk(cl.rows.PagesUpTo(int64(reached)), sharePages))
-	short := make([]entry.Account, len(shares))
-	as.Parallel(len(shares), func(share int) {
-		var sum uint64
-		keep := func(id entry.Account, r advisedRow) bool {
-			if r.through > reached {
-				return true
-			}
-			c := cl.headers.unpack(r)
-			if as.ahead(id, c).Max(as.added(id, c)) != (entry.Total{}) {
-				short[share] = cmp.Or(short[share], id)
-				return true
-			}
-			sum += c.hash(id)
-			return false
-		}
-		for _, page := range shares[share] {
-			cl.rows.Filter(page, keep)
-		}
-		ended.Add(sum)
-	})
-	cl.sum -= ended.Load()
-	return cmp.Or(short...)
 }
 
 // Ahead is what an advice, or credit on arrival, has added to an account's final credits.
@@ -235,14 +206,14 @@ func (a Ahead) UpTo(total entry.Total) Ahead {
 
 // Ahead describes the credits that an account can spend, or has spent, before they are final.
 func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
-	switch c := as.cleared.get(id); {
+	switch c := as.advisedAt(id); {
 	case id.Home() != as.home:
 	case c.advice == nil:
 		a.Through = as.cleared.coverage.Of(id)
 	case !c.withdrawn:
 		a.Through = max(c.advice.Through, as.cleared.coverage.Of(id))
 	}
-	if ahead := as.advisedWithLater(id).Max(as.arrived(id)); ahead != (entry.Total{}) {
+	if ahead := as.advisedWithLater(id).Max(as.arrivedAt(id).ahead()); ahead != (entry.Total{}) {
 		a.Unspent = unspent(as.table.Find(id).Available, ahead)
 		a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)})
 	}

@@ -4,13 +4,9 @@ import (
 	"math"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/storage/spill"
 )
 
 func TestAdvisedCreditsAreExactBeyond64Bits(t *testing.T) {
@@ -45,26 +41,17 @@ func TestPayingOneselfReliesOnAnAdviceToo(t *testing.T) {
 	}
 }
 
-func TestLaterCreditsCountOnlyForTheChunkThatWasTaken(t *testing.T) {
+func TestLaterCreditsCountOnlyForTheAdviceThatStands(t *testing.T) {
 	as, id := New(0), entry.NewAccount(0, 1)
-	repeat, taken, one := &advice.Header{Through: 10}, &advice.Header{Through: 10}, entry.Total{Lo: 1}
-	as.Clear(repeat, []advice.Credit{{Account: id + 1, Total: one}})
-	as.Clear(taken, []advice.Credit{{Account: id, Total: one}})
-	as.AddLater(id, taken, entry.Total{Lo: 20})
-	as.AddLater(id, repeat, entry.Total{Lo: 20})
-	as.MergeHeaders()
-	as.AddLater(id, as.StandingAdvice(id), entry.Total{Lo: 300})
-	if got := as.Ahead(id); got != (Ahead{Unspent: 321, Through: 10}) || as.StandingAdvice(id) != as.StandingAdvice(id+1) {
-		t.Errorf("got %+v", got)
-	}
-}
-
-func TestAdvisedCreditsThatCannotBeReadAreAnError(t *testing.T) {
-	as, store := New(0), spill.New(vfs.NewMem(), "spill", (*memory.Budget)(nil).Share(new(memory.Part)))
-	as.SpillTo(store)
-	as.Clear(&advice.Header{Through: 10}, []advice.Credit{{Account: 1, Total: entry.Total{Lo: 3}}, {Account: 10_000, Total: entry.Total{Lo: 4}}})
-	store.Close()
-	if as.Ahead(1); as.Err() == nil {
-		t.Error("the account seems to have no advice")
+	taken, credit := &advice.Header{Through: 10}, advice.Credit{Account: id, Total: entry.Total{Lo: 1}}
+	as.Clear(&advice.Header{Through: 10}, []advice.Credit{{Account: id + 1, Total: credit.Total}})
+	as.Clear(taken, []advice.Credit{credit})
+	as.AddLater(taken, credit, entry.Total{Lo: 20})
+	as.AddLater(&advice.Header{Through: 9}, credit, entry.Total{Lo: 4000})
+	as.AddLater(taken, advice.Credit{Account: id}, entry.Total{Lo: 50_000})
+	standing, _ := as.StandingAdvice(id)
+	as.AddLater(standing, credit, entry.Total{Lo: 300})
+	if other, _ := as.StandingAdvice(id + 1); as.Ahead(id) != (Ahead{Unspent: 321, Through: 10}) || standing != other {
+		t.Errorf("got %+v", as.Ahead(id))
 	}
 }

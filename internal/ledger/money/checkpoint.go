@@ -33,8 +33,8 @@ func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, founders int
 	f := &Folder{accounts: as, fs: fs, dir: dir, serial: random}
 	var names, rows, advised []byte
 	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
-		names, rows, advised, as.unshown = r.Bytes(), r.Bytes(), r.Bytes(), hashes{r.Uint(), r.Uint()}
-		if as.sum, as.creditsSum = -as.unshown.accounts, -as.unshown.credits; r.Err() != nil {
+		names, rows, advised, as.unshown = r.Bytes(), r.Bytes(), r.Bytes(), hashes{accounts: r.Uint(), credits: r.Uint()}
+		if as.shown = as.shown.minus(as.unshown); r.Err() != nil {
 			return nil, disk.Corruptf("the accounts' manifest: %v", r.Err())
 		}
 	}
@@ -81,7 +81,7 @@ func (f *Folder) loadRows() error {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			as.sum, as.creditsSum = as.sum+sum.accounts, as.creditsSum+sum.credits
+			as.shown = as.shown.plus(sum)
 			return nil
 		})
 	})
@@ -98,8 +98,8 @@ type Checkpoint struct {
 	folder *Folder
 	copy   Copy
 	swept  rowlog.Range
-	// unshown lets the loaded accounts have the same Hash as these.
-	unshown hashes
+	// unshown lets the loaded accounts have the same Hash as these, which is shown.
+	shown, unshown hashes
 }
 
 // Checkpoint takes next to no time. The caller must exclude all others meanwhile, and must use the result, which needs no lock.
@@ -111,14 +111,14 @@ func (f *Folder) Checkpoint() Checkpoint {
 	swept := f.rows.Sweep(as.Len(), due.Count())
 	due.SetRange(swept.From, swept.To)
 	as.unsaved = table.NewBits(as.Len())
-	return Checkpoint{f, as.copy(due), swept, as.unshown}
+	return Checkpoint{f, as.copy(due), swept, as.shown, as.unshown}
 }
 
 // Save makes the checkpoint durable. It gives the manifest to pass to OpenFolder, and the files that it refers to.
 // The manifest can be written until Close.
 func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) {
 	f := c.folder
-	advised, err := wire.Measure(c.copy.advised.write)
+	advised, err := wire.Measure(c.writeAdvised)
 	if err != nil {
 		return manifest, nil, err
 	}
@@ -136,7 +136,7 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 }
 
 // Close lets go of the advised credits as they were.
-func (c Checkpoint) Close() { c.copy.advised.rows.Close() }
+func (c Checkpoint) Close() { c.folder.accounts.cleared.thaw(&c.copy.advised) }
 
 // Release deletes the files that only older checkpoints needed. Call it once the last manifest is durable.
 func (f *Folder) Release() error {

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -17,19 +18,24 @@ func hashTotal(id entry.Account, t entry.Total) uint64 {
 	return mix(t.Lo^0x6a09e667f3bcc908, (t.Hi<<32^t.Hi>>32^uint64(id))*0xbb67ae8584caa73b+1)
 }
 
-// credit changes an account's final credits. At home they add to what it can spend, unless they had arrived or been advised.
-func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total) {
+// uncredit lowers an account's final credits. At home that takes from what it can spend, unless they have arrived or been advised.
+func (as *Accounts) uncredit(id entry.Account, a *Account, less entry.Total) {
 	s := as.high.sums(id, a)
-	before, after := s.credits, s.credits.Plus(more).Minus(less)
-	as.setSums(id, a, sums{s.in, s.out, after})
-	if id.Home() != as.home {
-		return
+	as.setSums(id, a, sums{s.in, s.out, s.credits.Minus(less)})
+	if id.Home() == as.home {
+		before := s.credits.Plus(as.arrivedAt(id).ahead())
+		a.Available += newlySpendable(before, before.Minus(less), as.advisedAt(id).withLater())
 	}
-	if as.Arrivals != nil {
-		was, is := as.Arrivals.Settle(id, more)
-		before, after = before.Plus(was), after.Plus(is)
-	}
-	a.Available += newlySpendable(before, after, as.cleared.totalWithLater(id))
+}
+
+// credit raises the final credits of an own row that is being changed. They add to what it can spend, unless
+// they had arrived or been advised. It gives what that adds to the hashes beside the row's own.
+func (as *Accounts) credit(id entry.Account, a *Account, final *entry.Total, more entry.Total, when table.When) hashes {
+	old := as.arrivals.get(id.Number())
+	before, left := final.Plus(old.ahead()), old.settled(more)
+	*final = final.Plus(more)
+	a.Available += newlySpendable(before, final.Plus(left.ahead()), as.cleared.get(id.Number()).withLater())
+	return as.arrivals.replace(id, old, left, when)
 }
 
 // newlySpendable is what an account gains when one sum of its credits changes. It can spend the greater of that and another.
@@ -91,4 +97,4 @@ func (as *Accounts) CountCredits(flows []history.Flow) {
 }
 
 // CreditsHash is to the final and the advised credits what Hash is to the accounts.
-func (as *Accounts) CreditsHash() uint64 { return as.creditsSum + as.cleared.sum }
+func (as *Accounts) CreditsHash() uint64 { return as.shown.credits + as.shown.advised }

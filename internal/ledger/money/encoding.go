@@ -2,13 +2,12 @@ package money
 
 import (
 	"io"
-	"maps"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/storage/spill"
 )
 
 func appendTotal(buf []byte, t entry.Total) []byte { return wire.Uint(wire.Uint(buf, t.Hi), t.Lo) }
@@ -18,24 +17,13 @@ func readTotal(r *wire.Reader) entry.Total { return entry.Total{Hi: r.Uint(), Lo
 // laterMark comes before an advised account that has later credits. No account has that number.
 const laterMark = 0
 
-// advisedCopy is the advised credits at one moment.
-type advisedCopy struct {
-	rows    *spill.View[advisedRow]
-	headers headers
-	sum     uint64
-}
-
-func (cl *cleared) freeze() advisedCopy {
-	return advisedCopy{cl.rows.Freeze(), headers{byStamp: maps.Clone(cl.headers.byStamp)}, cl.sum}
-}
-
-// write encodes the advised credits. It fails if one is damaged.
-func (c advisedCopy) write(w io.Writer) error {
+// writeAdvised encodes the advised credits. It fails if one is damaged.
+func (c Checkpoint) writeAdvised(w io.Writer) error {
 	var sum uint64
 	var last *advice.Header
 	var buf []byte
-	for id, r := range c.rows.All {
-		a := c.headers.unpack(r)
+	for n, a := range c.copy.advised.all {
+		id := entry.NewAccount(c.copy.home, n)
 		if buf, sum = buf[:0], sum+a.hash(id); a.later != (entry.Total{}) {
 			buf = appendTotal(append(buf, laterMark), a.later)
 		}
@@ -47,8 +35,8 @@ func (c advisedCopy) write(w io.Writer) error {
 			return err
 		}
 	}
-	if err := c.rows.Err(); err != nil || sum == c.sum {
-		return err
+	if sum == c.shown.advised {
+		return nil
 	}
 	return disk.Corruptf("an account's credits have changed in memory")
 }
@@ -65,13 +53,47 @@ func (as *Accounts) readAdvised(data []byte, founders int) error {
 		id, a := entry.Account(r.Uint()), advised{total: readTotal(&r), later: later, withdrawn: r.Bool()}
 		if r.Bool() {
 			last = advice.ReadHeader(&r, founders)
-			as.MergeHeaders()
 		}
-		if a.advice = last; last == nil || as.table.Find(id) == nil {
+		if a.advice = last; last == nil || id.Home() != as.home || as.table.Find(id) == nil {
 			r.Fail()
+			break
 		}
-		as.cleared.replace(id, as.cleared.get(id), a)
+		as.shown.advised += a.hash(id) - as.cleared.get(id.Number()).hash(id)
+		as.cleared.set(id.Number(), a, as.cleared.admit(last, a.withdrawn), table.Now)
 	}
-	as.MergeHeaders()
 	return r.Err()
+}
+
+// ArrivedHash is the sum of the hashes of the arrived credits.
+func (as *Accounts) ArrivedHash() uint64 { return as.shown.arrived }
+
+// FreezeArrived captures the arrived credits. write encodes them, beside later commands, until thaw. The
+// encoding begins with the hash, so that LoadArrived finds a sum that has changed in memory.
+func (as *Accounts) FreezeArrived() (write func(io.Writer) error, thaw func()) {
+	frozen, hash := as.arrivals.freeze(), as.shown.arrived
+	return func(w io.Writer) error {
+		buf := wire.Uint(nil, hash)
+		_, err := w.Write(buf)
+		for n, r := range frozen.all {
+			if err == nil {
+				buf = appendTotal(appendTotal(wire.Uint(buf[:0], entry.NewAccount(as.home, n)), r.cleared), r.spent)
+				_, err = w.Write(buf)
+			}
+		}
+		return err
+	}, func() { as.arrivals.thaw(frozen) }
+}
+
+// LoadArrived reads such an encoding into new accounts.
+func (as *Accounts) LoadArrived(data []byte) error {
+	r := wire.Reader{Rest: data}
+	hash := r.Uint()
+	for len(r.Rest) > 0 {
+		id := entry.Account(r.Uint())
+		as.shown = as.shown.plus(as.arrivals.replace(id, as.arrivals.get(id.Number()), arrived{readTotal(&r), readTotal(&r)}, table.Now))
+	}
+	if r.Err() != nil || as.shown.arrived != hash {
+		return disk.Corruptf("the arrived credits don't match their hash")
+	}
+	return nil
 }

@@ -28,7 +28,7 @@ func (as *Accounts) change(id entry.Account) *Account {
 		as.Watches.Changed(watch.Account(id))
 		// The check is made afresh, so any damage that it shows goes into the sum, for the other replicas to find.
 		h := as.high.hashes(id, a)
-		as.sum, a.check = as.sum-h.accounts+uint64(a.check-a.checkOf(h)), a.checkOf(hashes{credits: h.credits})
+		as.shown.accounts, a.check = as.shown.accounts-h.accounts+uint64(a.check-a.checkOf(h)), a.checkOf(hashes{credits: h.credits})
 		as.unsaved.Set(i)
 		a.flags, as.changed = a.flags|changing, append(as.changed, change{id, int32(i)})
 	}
@@ -50,10 +50,10 @@ func (as *Accounts) Hash() uint64 {
 		a := all.At(int(c.index)) // change has kept it for any frozen copy
 		h := as.high.hash(c.id, a)
 		a.flags, a.check = a.flags&^changing, a.check+uint16(h)
-		as.sum += h
+		as.shown.accounts += h
 	}
 	as.changed = as.changed[:0]
-	return as.sum
+	return as.shown.accounts
 }
 
 func (h *highWords) hash(id entry.Account, a *Account) uint64 {
@@ -64,23 +64,27 @@ func (h *highWords) hash(id entry.Account, a *Account) uint64 {
 	return a.hash(id, high.in, high.out)
 }
 
-// hashes is what something adds to Hash and to CreditsHash.
-type hashes struct{ accounts, credits uint64 }
+// hashes is what something adds to the sums of hashes: of the rows, and of their final, advised and arrived credits.
+type hashes struct{ accounts, credits, advised, arrived uint64 }
 
-func (h hashes) plus(o hashes) hashes { return hashes{h.accounts + o.accounts, h.credits + o.credits} }
+func (h hashes) plus(o hashes) hashes {
+	return hashes{h.accounts + o.accounts, h.credits + o.credits, h.advised + o.advised, h.arrived + o.arrived}
+}
 
-func (h hashes) minus(o hashes) hashes { return hashes{h.accounts - o.accounts, h.credits - o.credits} }
+func (h hashes) minus(o hashes) hashes {
+	return hashes{h.accounts - o.accounts, h.credits - o.credits, h.advised - o.advised, h.arrived - o.arrived}
+}
 
 func (h *highWords) hashes(id entry.Account, a *Account) hashes {
 	if a.flags&wide == 0 {
-		return hashes{a.hash(id, 0, 0), hashTotal(id, entry.Total{Lo: a.low.credits})}
+		return hashes{accounts: a.hash(id, 0, 0), credits: hashTotal(id, entry.Total{Lo: a.low.credits})}
 	}
 	s := h.sums(id, a)
 	return a.hashes(id, &s)
 }
 
 func (a *Account) hashes(id entry.Account, s *sums) hashes {
-	return hashes{a.hash(id, s.in.Hi, s.out.Hi), hashTotal(id, s.credits)}
+	return hashes{accounts: a.hash(id, s.in.Hi, s.out.Hi), credits: hashTotal(id, s.credits)}
 }
 
 // checkOf is the account's check, given its hashes.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/warm"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger/history"
@@ -16,11 +17,10 @@ import (
 // Prepared is some flows that are ready to be installed. No account may have two of them.
 type Prepared struct {
 	runs []run
-	// absent has the accounts that had no row, and ownCredits the flows that pay own accounts from elsewhere, in order.
-	absent     []entry.Account
-	ownCredits []*history.Flow
-	count      int
-	hash       uint64
+	// absent has the accounts that had no row.
+	absent []entry.Account
+	count  int
+	hash   uint64
 }
 
 // shareFlows is how many flows repay waking a thread.
@@ -42,11 +42,7 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 	})
 	all := Prepared{count: len(flows)}
 	for _, s := range shares {
-		for _, r := range s.runs {
-			r.firstCredit += len(all.ownCredits)
-			all.runs = append(all.runs, r)
-		}
-		all.absent, all.ownCredits = append(all.absent, s.absent...), append(all.ownCredits, s.ownCredits...)
+		all.runs, all.absent = append(all.runs, s.runs...), append(all.absent, s.absent...)
 		all.hash += s.hash
 	}
 	return all
@@ -55,26 +51,19 @@ func (as *Accounts) prepare(flows []history.Flow, final bool) Prepared {
 func (as *Accounts) prepareShare(flows []history.Flow, final bool) Prepared {
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
-	p, start, firstCredit := Prepared{count: len(flows)}, 0, 0
+	p, start := Prepared{count: len(flows)}, 0
 	for i := range flows {
 		f := &flows[i]
 		p.hash += hashFlow(f)
 		if !as.table.stored.Has(f.Account) {
 			p.absent = append(p.absent, f.Account)
 		}
-		if final && as.isOwnCredit(f) {
-			p.ownCredits = append(p.ownCredits, f)
-		}
 		if i+1 == len(flows) || history.ShardOf(flows[i+1].Account) != history.ShardOf(f.Account) {
-			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final, firstCredit: firstCredit})
-			start, firstCredit = i+1, len(p.ownCredits)
+			p.runs = append(p.runs, run{flows: flows[start : i+1], final: final})
+			start = i + 1
 		}
 	}
 	return p
-}
-
-func (as *Accounts) isOwnCredit(f *history.Flow) bool {
-	return f.Account.Home() == as.home && f.RemoteIn != entry.Total{}
 }
 
 // Install counts some flows as pending, and then turns others final. This is where a credit from another outpost becomes
@@ -91,32 +80,15 @@ func (as *Accounts) Install(pending, final Prepared) {
 	for _, id := range absent {
 		as.add(id)
 	}
-	before := hashes{as.Hash(), as.creditsSum}
-	advised := as.beginCredits(final.ownCredits)
-	shown := hashes{before.accounts + pending.hash + 3*final.hash, before.credits}
-	as.unshown = hashes{as.Hash(), as.creditsSum}.minus(shown)
-	as.sum, as.creditsSum = shown.accounts, shown.credits
-
-	as.installing = newInstallation(pending, final, func(r *run, own bool) hashes { return as.post(r, own, advised) })
+	as.unshown = hashes{}.minus(hashes{accounts: pending.hash + 3*final.hash})
+	as.shown = as.shown.minus(as.unshown)
+	as.Hash() // no row may be waiting for that when it is posted to
+	as.installing = newInstallation(pending, final, as.post)
 	as.table.due.Store(as.installing)
-}
-
-// beginCredits does the part of credit that only the caller's goroutine may do. It gives the advised total of each
-// account, for post to do the rest. Beside Arrivals it must do all, and gives nil.
-func (as *Accounts) beginCredits(credits []*history.Flow) (advised []entry.Total) {
-	if as.Arrivals != nil {
-		for i, c := range credits {
-			soon, later := Upcoming(credits, i)
-			as.Warm((*soon).Account, (*later).Account)
-			as.credit(c.Account, as.change(c.Account), c.RemoteIn, entry.Total{})
-		}
-		return nil
+	if as.shown.arrived != 0 { // the digest has those at once
+		as.collect()
+		as.shown.arrived, as.unshown.arrived = as.shown.arrived+as.unshown.arrived, 0
 	}
-	advised = make([]entry.Total, len(credits))
-	for i := 0; i < len(credits) && as.cleared.oldest != 0; i++ {
-		advised[i] = as.cleared.totalWithLater(credits[i].Account)
-	}
-	return advised
 }
 
 // Installing is how many flows the last Install had, or 0 once all have reached their rows. It needs no lock.
@@ -144,7 +116,9 @@ func (as *Accounts) collect() {
 // Complete makes Hash and CreditsHash those of the accounts as they are. Every replica must call it at the same commands.
 func (as *Accounts) Complete() {
 	as.collect()
-	as.sum, as.creditsSum, as.unshown = as.sum+as.unshown.accounts, as.creditsSum+as.unshown.credits, hashes{}
+	if as.shown, as.unshown = as.shown.plus(as.unshown), (hashes{}); as.shown.arrived == 0 {
+		as.arrivals.rows.Clear()
+	}
 }
 
 // PendAll is Pend for entries that were summed beforehand.
@@ -161,8 +135,8 @@ func (as *Accounts) Settle(flows []history.Flow) {
 
 // post changes the rows of the own or the other accounts in a run, and gives what that adds to the hashes.
 // It may run beside anything that doesn't use those rows.
-func (as *Accounts) post(r *run, own bool, advised []entry.Total) (change hashes) {
-	final, credit := r.final, r.firstCredit
+func (as *Accounts) post(r *run, own bool) (change hashes) {
+	final := r.final
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
 	var rows [warmAtOnce]int
@@ -196,9 +170,8 @@ func (as *Accounts) post(r *run, own bool, advised []entry.Total) (change hashes
 			}
 			if final && !own {
 				s.credits = s.credits.Plus(f.RemoteIn)
-			} else if final && advised != nil && as.isOwnCredit(f) {
-				a.Available += newlySpendable(s.credits, s.credits.Plus(f.RemoteIn), advised[credit])
-				s.credits, credit = s.credits.Plus(f.RemoteIn), credit+1
+			} else if final && f.RemoteIn != (entry.Total{}) {
+				change = change.plus(as.credit(id, a, &s.credits, f.RemoteIn, table.Now))
 			}
 			as.high.store(id, a, &s)
 			after := a.hashes(id, &s)

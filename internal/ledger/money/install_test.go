@@ -37,7 +37,7 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 		lock.Lock()
 		defer lock.Unlock()
 		do()
-		digests = append(digests, hashes{b.Hash(), b.CreditsHash()})
+		digests = append(digests, hashes{accounts: b.Hash(), credits: b.CreditsHash()})
 	}
 	for step := range 6 {
 		accounts := 20_000 + 8000*step // so that each step names new ones

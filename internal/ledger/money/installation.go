@@ -18,17 +18,16 @@ type installation struct {
 	first               [history.Shards]int32
 	ownOnce, othersOnce [history.Shards]sync.Once
 	ownFinished         atomic.Bool
-	// These sum what the installed shards have added to the hashes.
-	accounts, credits atomic.Uint64
+	// added sums what the installed shards have added to the hashes.
+	mu    sync.Mutex
+	added hashes
 }
 
 // run is consecutive flows of one shard.
 type run struct {
 	flows []history.Flow
 	final bool
-	// firstCredit counts the own credits in earlier runs.
-	firstCredit int
-	next        int32
+	next  int32
 }
 
 func newInstallation(pending, final Prepared, post func(*run, bool) hashes) *installation {
@@ -54,9 +53,11 @@ func (in *installation) install(shard uint8, own bool) {
 		for next := in.first[shard]; next != 0; next = in.runs[next-1].next {
 			change = change.plus(in.post(&in.runs[next-1], own))
 		}
-		in.accounts.Add(change.accounts)
-		in.credits.Add(change.credits)
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.added = in.added.plus(change)
 	})
 }
 
-func (in *installation) change() hashes { return hashes{in.accounts.Load(), in.credits.Load()} }
+// change must follow the installing of every shard.
+func (in *installation) change() hashes { return in.added }

@@ -107,7 +107,7 @@ func (h *highWords) set(id entry.Account, a *Account, high words) {
 // setSums changes an account that change has given.
 func (as *Accounts) setSums(id entry.Account, a *Account, s sums) {
 	more := hashTotal(id, s.credits) - hashTotal(id, as.high.sums(id, a).credits)
-	as.creditsSum, a.check = as.creditsSum+more, a.check+uint16(more)
+	as.shown.credits, a.check = as.shown.credits+more, a.check+uint16(more)
 	as.high.store(id, a, &s)
 }
 

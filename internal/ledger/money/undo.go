@@ -24,7 +24,7 @@ func (as *Accounts) Unsettle(flows []history.Flow) {
 		a := as.addPending(f.Account, f.In, f.Out)
 		a.Final -= f.Net()
 		if f.RemoteIn != (entry.Total{}) {
-			as.credit(f.Account, a, entry.Total{}, f.RemoteIn)
+			as.uncredit(f.Account, a, f.RemoteIn)
 		}
 	}
 }

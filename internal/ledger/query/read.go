@@ -22,7 +22,7 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	total := a.Final + entry.Amount(in.Lo-out.Lo)
 	at.cleared, at.standing = qs.clearedFor(id), standing{a.Final, total, total - a.Available - qs.holds.Held(id) - qs.dated.Waiting(id)}
 	name, err = qs.accounts.ReadName(a)
-	return name, at, cmp.Or(err, qs.accounts.AdvisedErr())
+	return name, at, err
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
@@ -65,7 +65,7 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 		AtHome: id.Home() == qs.Home, Available: a.Available, DatedIn: qs.dated.Waiting(id), Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
 		Held: qs.holds.Held(id), ClosedInto: heir, HeirLost: heir != qs.managed.ClosedInto(id), Allowance: qs.managed.AllowanceOf(id, qs.order.Reading),
 		FinalPosition: qs.streams.Tip.Position,
-	}, qs.accounts.AdvisedErr()
+	}, nil
 }
 
 // Payment finds the entry that has a number now.
@@ -115,7 +115,7 @@ func (qs *Queries) markCleared(at moment, rows []Row) error {
 			rows[i].State = StateSpendable
 		}
 	}
-	return qs.accounts.AdvisedErr()
+	return nil
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
