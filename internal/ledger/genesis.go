@@ -50,6 +50,7 @@ func (l *Ledger) applyGenesis() error {
 			return err
 		}
 		l.format.Set(founded)
+		l.accounts.FollowFormat()
 		l.streams.CommonFormat = founded
 		l.followFormat()
 	}

@@ -79,7 +79,7 @@ func (h Hooks) ComeBack(s Step) error {
 	s.Limit = 1 << 20
 	in := l.ingester.Ingest(&s, l.order.Heard)
 	l.step.Store(&step{
-		ingest: func() arrival { return arrival{Result: in, prepared: l.accounts.PreparePending(in.Flows)} },
+		ingest: func() arrival { return arrival{Result: in, prepared: l.accounts.PreparePending(in.Moves)} },
 		final:  func() finality { return finality{Step: history.Step{Tip: l.streams.Tip}} },
 	})
 	defer l.step.Store(nil)

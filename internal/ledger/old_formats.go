@@ -24,7 +24,8 @@ func (l *Ledger) migrate(to Format) error {
 			return err
 		}
 	}
-	if l.format.Set(to); begins6 {
+	l.format.Set(to)
+	if l.accounts.FollowFormat(); begins6 {
 		l.recovery.LeaveLostNumbers(l.accounts, l.own.Banks.Reserved())
 	}
 	return nil

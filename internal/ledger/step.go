@@ -17,8 +17,8 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// worthInstallingBeside is the number of flows from which another thread installs them, while the next step is merged.
-const worthInstallingBeside = 1 << 13
+// worthInstallingBeside is the number of moves from which another thread installs them, while the next step is merged.
+const worthInstallingBeside = 1 << 14
 
 // step is the background work of the last Step command. Both halves are pure
 // functions of the state at that command, and neither touches what readers see.
@@ -66,7 +66,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+len(final.Flows) > 0 || in.cleared.Credits() || in.added.News()
+	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+final.Moves.Len() > 0 || in.cleared.Credits() || in.added.News()
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -163,7 +163,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
 		defer l.clock.since(began, stageTakingIn)
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
-			a.prepared = l.accounts.PreparePending(a.Flows)
+			a.prepared = l.accounts.PreparePending(a.Moves)
 			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
 		}
 		if a.Err == nil {
@@ -187,7 +187,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		jobs := []func(){
 			func() {
 				f.Step, f.reached, f.err = l.finalize(summary, next, tip)
-				f.prepared = l.accounts.PrepareFinal(f.Flows)
+				f.prepared = l.accounts.PrepareFinal(f.Moves)
 			},
 			func() { f.summed, sumErr = sum() },
 		}
@@ -198,7 +198,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 			l.config.Runtime.Parallel(len(jobs), func(i int) { jobs[i]() })
 		}
 		if f.err = cmp.Or(f.err, sumErr); f.err == nil {
-			l.adviser.Author.Preserve(f.Flows)
+			l.adviser.Author.Preserve(f.Moves)
 		}
 		return f
 	}, done)
@@ -304,7 +304,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	l.streams.NoteRefuted(&in.OfferResult)
 	l.clearer.Install(&in.cleared, final.Tip.Counts)
 	l.work += in.cleared.Reread / summedPerWork
-	if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the flows' effect at once
+	if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the moves' effect at once
 		l.accounts.Complete()
 	}
 	l.moveTip(final.Step)
@@ -353,7 +353,7 @@ func (l *Ledger) screen(next *Step) {
 
 // settle gives effect to entries that no Step has made final.
 func (l *Ledger) settle(final history.Step) {
-	l.accounts.Settle(final.Flows)
+	l.accounts.Settle(final.Moves)
 	l.moveTip(final)
 }
 

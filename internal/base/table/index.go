@@ -18,12 +18,24 @@ const (
 
 // index gives each account its row.
 type index struct {
+	bands  []band                    // by account / bandSize
 	pages  [entry.MaxOutposts][]page // by account number / pageSize
 	paged  int                       // the length of all those lists
 	lists  List[[]int32]
 	sparse map[entry.Account]int32 // the accounts whose pages were over the budget
 	// sparseRegions has a bit for each region that has any of those, in words of 64.
 	sparseRegions map[entry.Account]uint64
+}
+
+// bandSize makes the bands of 20 million dense accounts fit in a few cache lines.
+const bandSize = 1 << 19
+
+// band addresses rows by number. The count accounts from first on were added in order, with no gap and nothing between them.
+// They are in the pages too, which find any other account.
+type band struct {
+	first entry.Account
+	count uint32
+	row   int32
 }
 
 // page has the rows of 64 account numbers, in order of number. Accounts are mostly added in that order, so their rows
@@ -38,6 +50,23 @@ type page struct {
 func (p *page) rank(a entry.Account) int { return bits.OnesCount64(p.held & (1<<(a%pageSize) - 1)) }
 
 func (x *index) find(a entry.Account) (row int, found bool) {
+	if row = x.Dense(a); row >= 0 {
+		return row, true
+	}
+	return x.search(a)
+}
+
+// Dense is a look-up that the compiler inlines, for the accounts whose rows are addressed by number. It gives -1 for any other.
+func (x *index) Dense(a entry.Account) (row int) {
+	if n := int(a / bandSize); n < len(x.bands) {
+		if b := &x.bands[n]; uint32(a-b.first) < b.count {
+			return int(b.row) + int(a-b.first)
+		}
+	}
+	return -1
+}
+
+func (x *index) search(a entry.Account) (row int, found bool) {
 	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) && pages[n].held&(1<<(a%pageSize)) != 0 {
 		p := &pages[n]
 		if p.list == 0 {
@@ -51,6 +80,9 @@ func (x *index) find(a entry.Account) (row int, found bool) {
 
 // Has reports whether the account is there. It reads less memory than a look-up.
 func (x *index) Has(a entry.Account) bool {
+	if x.Dense(a) >= 0 {
+		return true
+	}
 	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) && pages[n].held&(1<<(a%pageSize)) != 0 {
 		return true
 	}
@@ -66,6 +98,14 @@ func (x *index) HasNear(a entry.Account) bool {
 }
 
 func (x *index) add(a entry.Account, row int32) {
+	if longer := int(a/bandSize) + 1 - len(x.bands); longer > 0 {
+		x.bands = append(x.bands, make([]band, longer)...)
+	}
+	if b := &x.bands[a/bandSize]; b.count == 0 {
+		*b = band{a, 1, row}
+	} else if a == b.first+entry.Account(b.count) && row == b.row+int32(b.count) {
+		b.count++
+	}
 	pages, n := &x.pages[a.Home()], int(a.Number()/pageSize)
 	if longer := n + 1 - len(*pages); longer > 0 && x.paged+longer > sparePages+int(row) {
 		if x.sparse == nil {
@@ -99,7 +139,7 @@ func (x *index) add(a entry.Account, row int32) {
 
 // WarmIndex starts to fetch what a look-up of the account reads before its value.
 func (x *index) WarmIndex(a entry.Account) {
-	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) {
+	if pages, n := x.pages[a.Home()], a.Number()/pageSize; int(n) < len(pages) && x.Dense(a) < 0 {
 		warm.At(&pages[n])
 	}
 }

@@ -60,11 +60,14 @@ func (c *chunked[T]) At(i int) *T {
 
 // Edit gives a value to change, until the next Freeze. Several goroutines may edit different values at once.
 func (l *List[T]) Edit(i int) *T {
-	if l.reading != nil && l.reading.Load() > 0 {
-		l.preserve(i)
+	if l.Frozen() {
+		l.Preserve(i, Now)
 	}
 	return l.At(i)
 }
+
+// Frozen reports whether values must be preserved before they change.
+func (l *List[T]) Frozen() bool { return l.reading != nil && l.reading.Load() > 0 }
 
 // spanSize is how many values a reader copies under the lock. With fewer, it would mostly wait for a busy writer.
 const spanSize = 16 * chunkSize
@@ -88,8 +91,13 @@ type oldValue[T any] struct {
 
 func (v *view[T]) ended() bool { return v.next.Load() == math.MaxInt64 }
 
-func (l *List[T]) preserve(i int) {
-	for _, v := range l.views {
+// Preserve keeps a value that is about to change, for those who have frozen it.
+func (l *List[T]) Preserve(i int, when When) {
+	views := l.views
+	if when == Belated {
+		views = views[:len(views)-1]
+	}
+	for _, v := range views {
 		if int(v.next.Load()) <= i && i < v.values.len && v.wanted.Has(i) && !v.kept.Has(i) {
 			v.keep(oldValue[T]{*l.At(i), i})
 		}
@@ -115,7 +123,7 @@ func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 	return l.FreezeSome(lock, all)
 }
 
-// FreezeSome is Freeze for some of the values. It keeps wanted.
+// FreezeSome is Freeze for some of the values. It keeps wanted, to which a Belated change may add.
 func (l *List[T]) FreezeSome(lock sync.Locker, wanted Bits) iter.Seq2[int, *T] {
 	end := l.len
 	v := &view[T]{values: l.chunked, wanted: wanted, kept: NewBits(end), old: make([][]oldValue[T], end/spanSize+1), locks: make([]sync.Mutex, end/spanSize+1)}

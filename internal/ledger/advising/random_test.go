@@ -140,9 +140,9 @@ func (w *world) finalize(a *Author, upTo entry.Stamp) {
 	var flows []history.Flow
 	before := w.credits(w.final)
 	for id, total := range w.credits(upTo) {
-		flows = append(flows, history.Flow{Account: id, RemoteIn: total.Minus(before[id])})
+		flows = append(flows, history.Flow{Account: id, In: total.Minus(before[id]), RemoteIn: total.Minus(before[id])})
 	}
-	a.Preserve(flows)
+	a.Preserve(history.MovesOf(flows...))
 	w.final, w.finalCredits = upTo, w.credits(upTo)
 }
 

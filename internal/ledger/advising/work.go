@@ -109,17 +109,17 @@ func chainAt(streams Streams, s entry.Outpost, count entry.Number) (advice.Chain
 	return advice.Chain(chain[:]), err
 }
 
-// Preserve must be shown each step's final flows before they are settled, after that step's Work and on its terms. An
+// Preserve must be shown each step's final moves before they are settled, after that step's Work and on its terms. An
 // account that the totals lack has its final credits as its total, so the totals must take those before they change.
-func (a *Author) Preserve(flows []history.Flow) {
+func (a *Author) Preserve(moves *history.Moves) {
 	for _, d := range a.Drafts {
 		if d.Base == 0 {
 			continue
 		}
 		paid := payments{to: a.totals[d.Receiver], final: a.Final}
-		for i := range flows {
-			if f := &flows[i]; f.Account.Home() == d.Receiver && f.RemoteIn != (entry.Total{}) {
-				paid.add(payment{payee: f.Account})
+		for id := range moves.RemoteCredits(d.Receiver) {
+			if _, kept := paid.to.get(id); !kept {
+				paid.add(payment{payee: id})
 			}
 		}
 		paid.flush()

@@ -30,7 +30,7 @@ func (t *tally) reset() {
 	t.paid = t.paid[:0]
 }
 
-// counts reports whether another outpost's entry is a credit here, unless it is dated. It must agree with history.Flow's RemoteIn.
+// counts reports whether another outpost's entry is a credit here, unless it is dated. It must agree with history.RemoteCredit.
 func (t *tally) counts(kind entry.Kind, from, to entry.Account) bool {
 	return to.Home() == t.home && !to.None() && (kind == entry.Cover || !from.None() && from.Home() != t.home)
 }
@@ -64,7 +64,7 @@ func (t *tally) walk(entries entry.Packed, goal entry.Stamp, visit func(entry.Ac
 	return passed
 }
 
-// addWhole ends a step's sums. The intake has summed all the entries that it saw, and in a catch-up those are nearly
+// addWhole ends a step's sums. The intake has listed all the entries that it saw, and in a catch-up those are nearly
 // the ones that clear. Walking only the difference saves two thirds of the cost (journal/credit-on-arrival.md).
 func (t *tally) addWhole(in *intake.Result) {
 	type name struct {
@@ -81,21 +81,19 @@ func (t *tally) addWhole(in *intake.Result) {
 			shared += run.Count
 		}
 	}
-	byFlows := 2*shared > in.SeenEntries
+	byMoves := 2*shared > in.SeenEntries
 	for _, run := range t.whole {
-		if n := (name{run.Stream, run.First, run.Count}); byFlows && seen[n] {
+		if n := (name{run.Stream, run.First, run.Count}); byMoves && seen[n] {
 			delete(seen, n)
 		} else {
 			t.walk(run.Entries, history.Endless, t.add)
 		}
 	}
-	if t.whole = nil; !byFlows {
+	if t.whole = nil; !byMoves {
 		return
 	}
-	for i := range in.Flows {
-		if f := &in.Flows[i]; f.Account.Home() == t.home {
-			t.add(f.Account, f.RemoteIn)
-		}
+	for id, amount := range in.Moves.RemoteCredits(t.home) {
+		t.add(id, amount)
 	}
 	for _, run := range in.Seen {
 		if seen[name{run.Stream, run.First, run.Count}] {

@@ -3,7 +3,7 @@
 //
 // Outposts that hold the same streams compute the same history and the same hash. The Finalizer
 // extends the history, and stops at an entry that would overdraw an account. Each step reports its
-// Flows, from which the ledger makes credits from other outposts spendable. The caller must give
+// Moves, from which the ledger makes credits from other outposts spendable. The caller must give
 // the Finalizer only frontiers up to which every stream is complete.
 //
 // The history is a view of the streams, not a copy. A Point is all that it takes to resume the

@@ -23,8 +23,8 @@ type Tip struct {
 // Step is the result of extending the history.
 type Step struct {
 	Tip Tip
-	// Flows is valid until the step after the next.
-	Flows []Flow
+	// Moves is valid until the step after the next.
+	Moves *Moves
 	// Dated is the step's entries that have a release time, in order.
 	Dated []Dated
 	// More means that the step stopped at its limit, short of the frontier.
@@ -39,7 +39,7 @@ const finalAtOnce = 256
 
 // Finalizer extends the final history, one step at a time.
 //
-// One thread merges and sums, so the accounts' rows stay in its cache for a whole step. Spare
+// One thread merges and lists the moves, so what it lists them in stays in its cache for a whole step. Spare
 // threads decode ahead of it, also between steps, and hash behind it. It does itself whatever no
 // thread is spare for.
 type Finalizer struct {
@@ -54,10 +54,8 @@ type Finalizer struct {
 	tally   *tally
 	merge   *Merge
 	before  Balances
-	flows   Flows
-	// moved names the step's entries that may have moves, in case one of them turns out to overdraw.
-	moved []stamped
-	dated []Dated
+	lister  Lister
+	dated   []Dated
 	// sampled is the counts of the last sample, or nil until that has been read.
 	sampled  []entry.Number
 	parallel func(n int, f func(i int))
@@ -65,39 +63,15 @@ type Finalizer struct {
 	hashing lots
 }
 
-// stamped names an entry.
-type stamped struct {
-	stamp  entry.Stamp
-	stream entry.Outpost
-}
-
-const overdraws = " would overdraw its account"
-
-// overdraft is the fault of that entry, which comes after so many of each stream.
-func (s stamped) overdraft(streams Streams, after []entry.Number) (fault string, _ error) {
-	for number := after[s.stream] + 1; ; {
-		entries, err := streams.Read(s.stream, number)
-		if err != nil {
-			return "", err
-		}
-		for i := range entries {
-			if entries[i].Stamp >= s.stamp {
-				return fmt.Sprintf("entry %d of stream %d", number, s.stream) + overdraws, nil
-			}
-			number++
-		}
-	}
-}
-
 // NewFinalizer resumes at tip, given the balances there. The caller must settle each step in those before it takes the next.
 func NewFinalizer(archive *Archive, tip Tip, balances Balances, spare Spare, parallel func(n int, f func(i int))) *Finalizer {
 	f := &Finalizer{archive: archive, spare: spare, parallel: parallel, tip: tip, before: balances, tally: tip.tally(), hashing: lots{spare: spare}}
-	f.flows.Begin(balances, parallel)
+	f.lister.Begin(balances, parallel)
 	return f
 }
 
 // Advance makes up to limit entries final, none of them above frontier. If those touch at most a
-// quarter as many accounts, it takes up to further more, which then add few Flows.
+// quarter as many accounts, it takes up to further more, which then add few moves.
 func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, further int) (Step, error) {
 	var err error
 	if f.merge == nil {
@@ -121,18 +95,14 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 		if err = f.hashLot(lot); err != nil {
 			break
 		}
-		if f.tally.at.Position == end && further > 0 && f.flows.touchedRows() <= limit/4 {
+		if f.tally.at.Position == end && further > 0 && f.lister.namesAtMost(limit/4) {
 			end, further = end+entry.Position(further), 0
 		}
 	}
-	if place, found := f.flows.moves.overdraft(f.before); found && err == nil { // it comes before any fault at which the step stopped
-		fault, err = f.moved[place].overdraft(streams, before.Counts)
+	if err == nil && f.lister.overdraws(f.before) { // it comes before any fault at which the step stopped
+		fault, err = nameOverdraft(streams, before.Counts, f.before)
 	}
-	f.moved = f.moved[:0]
-	flows := f.flows.Take()                                // while the last lots are hashed
-	if cap(f.moved) > 2*max(f.flows.largest, alwaysKept) { // the flows have shrunk
-		f.moved = nil
-	}
+	moves := f.lister.Take()       // while the last lots are hashed
 	if err == nil && fault == "" { // before the merge, it would wait for the last step to be installed
 		err = f.sampleIfDue(streams)
 	}
@@ -144,7 +114,7 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, furthe
 	if f.tally.at.Position != f.tip.Position {
 		f.tip.Point = f.tally.point()
 	}
-	return Step{Tip: f.tip, Flows: flows, Dated: f.dated, More: f.merge.Head() <= frontier}, nil
+	return Step{Tip: f.tip, Moves: moves, Dated: f.dated, More: f.merge.Head() <= frontier}, nil
 }
 
 // fillLot merges and settles the next lot, which ends by the archive's next point.
@@ -186,15 +156,14 @@ func (f *Finalizer) hashLot(lot entry.Packed) error {
 func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 	streams := len(f.tip.Counts)
 	for {
-		entries = entries[sumQuickly(&f.flows, entries, f.tally.at.Gross, streams):]
-		if entries = entries[f.listPayments(entries):]; len(entries) == 0 {
+		if entries = entries[f.lister.addPayments(entries, f.tally.at.Gross, streams):]; len(entries) == 0 {
 			return ""
 		}
 		h := entries.First()
 		if h.Amount() < 0 || int(h.To().Home()) >= streams || !h.From().None() && h.From().Home() != h.Stream() {
 			return f.name(entries) + " is one that its outpost may not make"
 		}
-		if f.moved = append(f.moved, stamped{h.Stamp(), h.Stream()}); f.flows.add(entries, uint32(len(f.moved)-1)) {
+		if f.lister.add(entries) {
 			return f.name(entries) + overdraws
 		}
 		if f.tally.count(h); entries.FirstHasRelease() {
@@ -202,25 +171,6 @@ func (f *Finalizer) settle(entries entry.Packed) (fault string) {
 		}
 		entries = entries[h.Size():]
 	}
-}
-
-// listPayments is settle for sound, plain payments, where no account has a row. It gives the size of those that come first.
-func (f *Finalizer) listPayments(entries entry.Packed) (size int) {
-	if !f.flows.rowless() {
-		return 0
-	}
-	gross, streams, moved := f.tally.at.Gross, len(f.tip.Counts), f.moved
-	for size < len(entries) {
-		h := entries[size:].First()
-		if !isPlainPayment(h) || h.Amount() < 0 || int(h.To().Home()) >= streams || h.From().Home() != h.Stream() {
-			break
-		}
-		gross[int(h.Stream())*streams+int(h.To().Home())].Add(h.Amount())
-		moved, size = append(moved, stamped{h.Stamp(), h.Stream()}), size+h.Size()
-	}
-	f.flows.moves.addPayments(entries[:size], uint32(len(f.moved)))
-	f.moved = moved
-	return size
 }
 
 // name names the first of some entries that end where the tally does.
@@ -240,7 +190,7 @@ func (f *Finalizer) storeBalances() (err error) {
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
 	at := f.tally.at.Position
 	if gap := at - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.before.Count()) {
-		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances(f.before), f.PageBalances)
+		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.lister.balances(f.before), f.PageBalances)
 	}
 	return err
 }

@@ -3,34 +3,10 @@ package history
 import "unsafe"
 
 // Bytes is the memory that the sums have grown to.
-func (fs *Flows) Bytes() int64 {
-	return capacity(fs.sums) + capacity(fs.remoteIn) + capacity(fs.began) + capacity(fs.list) + capacity(fs.earlier) + fs.moves.bytes()
-}
-
-const (
-	// Buffers for up to alwaysKept flows or moves take a few megabytes.
-	alwaysKept = 1 << 16
-	// Larger ones are dropped after smallSteps that needed under an eighth of them. With fewer, a catch-up that comes in bursts would keep making them anew.
-	smallSteps = 64
-)
-
-// shrinkAfter follows a Take that needed so many flows or moves. What a catch-up has taken would otherwise be kept from the callers for ever.
-func (fs *Flows) shrinkAfter(needed int) {
-	fs.largest = max(fs.largest, needed)
-	if fs.smallTakes++; fs.largest <= alwaysKept || needed > fs.largest/8 {
-		fs.smallTakes = 0
-	} else if fs.smallTakes == smallSteps {
-		fs.list, fs.earlier, fs.moves, fs.largest = nil, nil, moves{parallel: fs.moves.parallel}, 0
-	}
-}
-
-func (ms *moves) bytes() int64 {
-	bytes, all := capacity(ms.open), ms.segments[:cap(ms.segments)]
-	for i := range all {
-		bytes += capacity(all[i].moves)
-	}
-	for _, accounts := range &ms.shards {
-		bytes += capacity(accounts)
+func (l *Lister) Bytes() int64 {
+	bytes := capacity(l.sums) + capacity(l.remoteIn) + capacity(l.began) + l.lists[0].bytes() + l.lists[1].bytes()
+	for _, s := range l.scratch {
+		bytes += s.bytes()
 	}
 	return bytes
 }
@@ -47,7 +23,7 @@ func (f *Finalizer) Bytes() (sums, merge int64) {
 			}
 		}
 	}
-	return f.flows.Bytes() + capacity(f.moved), merge
+	return f.lister.Bytes(), merge
 }
 
 func capacity[S ~[]T, T any](s S) int64 { return int64(cap(s)) * int64(unsafe.Sizeof(s[0])) }

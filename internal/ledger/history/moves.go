@@ -1,334 +1,207 @@
 package history
 
 import (
-	"math/bits"
-	"slices"
-	"sync"
+	"iter"
+	"math"
+	"unsafe"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 )
 
-// moves sums the accounts that have no rows. It lists what each entry does to them, and then sums each shard of that list by itself.
-// Its memory follows the entries of a step and not the accounts, and it is as quick for any numbers.
-//
-// Only the listing is serial. All else is shared among threads, each on a segment or a shard that fits in its cache.
-type moves struct {
-	// open is the moves that are in no segment yet.
-	open     []move
-	segments []segment
-	// numbered is how many segments the shards know.
-	numbered int
-	// shards has each shard's accounts, in the order in which they were first named.
-	shards [Shards][]entry.Account
-	// nones has a bit for each outpost whose "no account" has been named.
-	nones uint64
-	// squeezed is the number of segments after the last squeeze.
-	squeezed int
-	parallel func(n int, f func(i int))
+// Moves lists what some entries do to accounts, shard by shard, and in the entries' order within a shard.
+// Nothing is summed until the moves reach the accounts' own rows, so they take 16 bytes an entry, whatever its accounts.
+// A nil Moves is empty.
+type Moves struct {
+	shards [Shards][]Move
+	len    int
 }
 
-type move struct {
-	// of is the account. Once the segment is numbered, it is the account's place in its shard.
-	of uint32
-	// what is the kind, and above it the entry's place in its step.
-	what   uint32
-	amount uint64
-}
+// Shards is how many parts the moves are listed in. A payment may have to wait for one, and more would make the listing miss the cache.
+const Shards = 1024
 
-// The kinds of moves.
+// shardUnit neighbouring accounts share a shard, since their rows and their pages of credits are neighbours too.
 const (
-	debit = iota
-	credit
-	remoteCredit
-	// highWord is added to the kind if the amount counts in units of 1<<64.
-	highWord = 4
-	kindBits = 3
+	shardUnit = table.PageNumbers
+	shardMask = (Shards - 1) * shardUnit
 )
 
-// debitMask is all ones for a debit, and otherwise zero.
-func (m move) debitMask() entry.Amount { return (entry.Amount(m.what%highWord) - 1) >> 63 }
+// ShardOf gives an account's shard.
+func ShardOf(a entry.Account) int { return int(a / shardUnit % Shards) }
 
-// segment is some consecutive moves. Once it is numbered they lie shard by shard, and keep their order within each.
-type segment struct {
-	moves  []move
-	starts [Shards + 1]uint16
+// Move is a part of an amount that leaves or reaches one account.
+type Move struct {
+	// of is the account. The bits that would name its shard have the kind, and above that the rank.
+	of     uint32
+	digits uint32
 }
 
-func (s *segment) of(shard int) []move { return s.moves[s.starts[shard]:s.starts[shard+1]] }
+// MoveKind says which of an account's sums a move belongs to.
+type MoveKind uint32
 
+// The kinds of moves. A RemoteCredit is one that another outpost paid or covered, unless it is dated.
 const (
-	shardBits = 8
-	// Shards is how many parts the accounts are summed and installed in.
-	Shards = 1 << shardBits
-	// segmentMoves take 256 KiB. More than one segment repays waking other threads.
-	segmentMoves = 1 << 14
+	Debit MoveKind = iota
+	Credit
+	RemoteCredit
+	moveKinds = 4
 )
 
-// ShardOf keeps neighbouring accounts together, since their rows are neighbours in the ledger's memory.
-func ShardOf(a entry.Account) uint8 { return uint8(uint32(a>>12) * 0x9e3779b1 >> (32 - shardBits)) }
-
-func (ms *moves) add(a entry.Account, what uint32, amount uint64) {
-	ms.open = append(ms.open, move{uint32(a), what, amount})
+// Account is the account, given the move's shard.
+func (m Move) Account(shard int) entry.Account {
+	return entry.Account(m.of&^shardMask | uint32(shard)*shardUnit)
 }
 
-func isPlainPayment(h *entry.Header) bool {
-	return h.Kind() == entry.Payment && !h.Extended() && !h.From().None()
-}
+// Kind is the move's kind.
+func (m Move) Kind() MoveKind { return MoveKind(m.of / shardUnit % moveKinds) }
 
-// addPayments is Flows.add for the plain payments that come first, of which the first has that place. It gives their size.
-func (ms *moves) addPayments(entries entry.Packed, place uint32) (size int) {
-	for size < len(entries) {
-		ms.makeRoom()
-		open := ms.open
-		for ; size < len(entries) && len(open) <= segmentMoves-2; place++ {
-			h := entries[size:].First()
-			if !isPlainPayment(h) {
-				ms.open = open
-				return size
-			}
-			kind := credit + uint32(-int32(h.From().Home()^h.To().Home()))>>31 // remoteCredit if they differ, without a branch
-			open = append(open, move{uint32(h.From()), place<<kindBits + debit, uint64(h.Amount())}, move{uint32(h.To()), kind, uint64(h.Amount())})
-			size += h.Size()
-		}
-		ms.open = open
+// rank says which 32 bits of an amount the move has. An amount's moves end with its lowest.
+func (m Move) rank() uint32 { return m.of / shardUnit / moveKinds % 4 }
+
+// Small gives the amount, if the move is all of it or its last part.
+func (m Move) Small() (amount uint64, ok bool) { return uint64(m.digits), m.rank() == 0 }
+
+// Low is the low word of Amount.
+func (m Move) Low() uint64 { return uint64(m.digits) << (32 * m.rank()) }
+
+// Amount is how much the move moves.
+func (m Move) Amount() entry.Total {
+	if m.rank() < 2 {
+		return entry.Total{Lo: m.Low()}
 	}
+	return entry.Total{Hi: uint64(m.digits) << (32 * (m.rank() - 2))}
+}
+
+// DebitMask is all ones for a debit, and otherwise zero. Masks take the place of branches on the kind, which no processor could predict.
+func (m Move) DebitMask() uint64 { return uint64((int64(m.Kind()) - 1) >> 63) }
+
+// Net is what the move adds to a balance.
+func (m Move) Net() entry.Amount { return entry.Amount(m.Low() ^ m.DebitMask() - m.DebitMask()) }
+
+// MovesOf lists some flows.
+func MovesOf(flows ...Flow) *Moves {
+	ms := new(Moves)
+	for i := range flows {
+		ms.addFlow(&flows[i])
+	}
+	return ms
+}
+
+// Len is the number of moves.
+func (ms *Moves) Len() int {
+	if ms == nil {
+		return 0
+	}
+	return ms.len
+}
+
+// Of gives one shard's moves.
+func (ms *Moves) Of(shard int) []Move {
+	if ms == nil {
+		return nil
+	}
+	return ms.shards[shard]
+}
+
+// All goes through the moves, shard by shard.
+func (ms *Moves) All(yield func(entry.Account, Move) bool) {
+	for shard := 0; shard < Shards && ms.Len() > 0; shard++ {
+		for _, m := range ms.shards[shard] {
+			if !yield(m.Account(shard), m) {
+				return
+			}
+		}
+	}
+}
+
+// RemoteCredits goes through the moves of that kind which pay one outpost's accounts anything.
+func (ms *Moves) RemoteCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
+	const mask = ^uint32(entry.MaxAccountNumber) | (moveKinds-1)*shardUnit
+	wanted := uint32(entry.NewAccount(home, 0)) | uint32(RemoteCredit)*shardUnit
+	return func(yield func(entry.Account, entry.Total) bool) {
+		for shard := 0; shard < Shards && ms.Len() > 0; shard++ {
+			for _, m := range ms.shards[shard] {
+				if m.of&mask == wanted && m.digits != 0 && !yield(m.Account(shard), m.Amount()) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// put leaves the counting to its caller.
+func (ms *Moves) put(a entry.Account, kind MoveKind, rank, digits uint32) {
+	shard := &ms.shards[ShardOf(a)]
+	*shard = append(*shard, Move{uint32(a)&^shardMask | (rank*moveKinds+uint32(kind))*shardUnit, digits})
+}
+
+// add lists at least one move, so that an account is named even if nothing moves.
+func (ms *Moves) add(a entry.Account, kind MoveKind, amount entry.Total) {
+	if amount.Hi|amount.Lo>>32 != 0 {
+		for i, digits := range [...]uint32{uint32(amount.Hi >> 32), uint32(amount.Hi), uint32(amount.Lo >> 32)} {
+			if digits != 0 {
+				ms.put(a, kind, uint32(3-i), digits)
+				ms.len++
+			}
+		}
+	}
+	ms.put(a, kind, 0, uint32(amount.Lo))
+	ms.len++
+}
+
+// addFlow lists the debit last, so that the balance is sound after it.
+func (ms *Moves) addFlow(f *Flow) {
+	if f.In != f.RemoteIn {
+		ms.add(f.Account, Credit, f.In.Minus(f.RemoteIn))
+	}
+	if f.RemoteIn != (entry.Total{}) {
+		ms.add(f.Account, RemoteCredit, f.RemoteIn)
+	}
+	if f.Out != (entry.Total{}) || f.In == (entry.Total{}) {
+		ms.add(f.Account, Debit, f.Out)
+	}
+}
+
+// addPayments lists the ordinary payments that come first, and gives their size. Given
+// streams and their gross sums, it adds to those, and stops at a payment that its stream may not make.
+func (ms *Moves) addPayments(entries entry.Packed, gross []entry.Total, streams int) (size int) {
+	listed := 0
+	for size < len(entries) {
+		h := entries[size:].First()
+		from, to, amount := h.From(), h.To(), uint64(h.Amount())
+		if h.Kind() != entry.Payment || from.None() || to.None() || amount > math.MaxUint32 || h.Extended() && entries[size:].FirstHasRelease() {
+			break
+		}
+		if gross != nil {
+			if int(to.Home()) >= streams || from.Home() != h.Stream() {
+				break
+			}
+			gross[int(h.Stream())*streams+int(to.Home())].Add(h.Amount())
+		}
+		ms.put(from, Debit, 0, uint32(amount))
+		ms.put(to, Credit+MoveKind(uint32(-int32(from.Home()^to.Home()))>>31), 0, uint32(amount)) // a RemoteCredit if the homes differ
+		size, listed = size+h.Size(), listed+2
+	}
+	ms.len += listed
 	return size
 }
 
-// makeRoom must come before every second add, at least.
-func (ms *moves) makeRoom() {
-	if len(ms.open) > segmentMoves-2 {
-		ms.endSegment()
-	}
-}
-
-// endSegment takes over the space of the segment that was last in that place.
-func (ms *moves) endSegment() {
-	n := len(ms.segments)
-	ms.segments = slices.Grow(ms.segments, 1)[:n+1]
-	last := &ms.segments[n]
-	last.moves, ms.open = ms.open, slices.Grow(last.moves[:0], len(ms.open))
-}
-
-func (ms *moves) each(n int, f func(i int)) {
-	if ms.parallel != nil && len(ms.segments) > 1 {
-		ms.parallel(n, f)
-		return
-	}
-	for i := range n {
-		f(i)
-	}
-}
-
-// workspace is what one thread needs for a segment or a shard.
-type workspace struct {
-	moves    []move
-	places   []uint32
-	payers   []entry.Account
-	balances []entry.Amount
-}
-
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
-
-// number gives each move its account's place in its shard. It reports whether there are any moves.
-func (ms *moves) number() bool {
-	if len(ms.open) > 0 {
-		ms.endSegment()
-	}
-	if fresh := ms.segments[ms.numbered:]; len(fresh) > 0 {
-		nones := make([]uint64, len(fresh))
-		ms.each(len(fresh), func(i int) { nones[i] = fresh[i].sort() })
-		for _, some := range nones {
-			ms.nones |= some
-		}
-		ms.each(Shards, func(shard int) { ms.shards[shard] = numberShard(fresh, shard, ms.shards[shard]) })
-		ms.numbered = len(ms.segments)
-	}
-	return ms.numbered > 0
-}
-
-// sort puts the moves in order of shard. It drops those of "no account", and gives a bit for each of their outposts.
-func (s *segment) sort() (nones uint64) {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	var next [Shards]uint16
-	kept := slices.Grow(w.moves[:0], len(s.moves))
-	for _, m := range s.moves {
-		if a := entry.Account(m.of); a.None() {
-			nones |= 1 << a.Home()
+// clear keeps each shard's space, unless that is far more than it needed. What a catch-up has taken would otherwise be kept from the callers for ever.
+func (ms *Moves) clear() {
+	const alwaysKept = 32
+	for i := range ms.shards {
+		if shard := &ms.shards[i]; cap(*shard) > 4*len(*shard)+alwaysKept {
+			*shard = nil
 		} else {
-			kept = append(kept, m)
-			next[ShardOf(a)]++
+			*shard = (*shard)[:0]
 		}
 	}
-	for shard, n := range next {
-		next[shard], s.starts[shard+1] = s.starts[shard], s.starts[shard]+n
-	}
-	for _, m := range kept {
-		at := &next[ShardOf(entry.Account(m.of))]
-		s.moves[*at] = m
-		*at++
-	}
-	w.moves = kept
-	return nones
+	ms.len = 0
 }
 
-// numberShard numbers one shard of some sorted segments, and adds to its accounts.
-func numberShard(segments []segment, shard int, accounts []entry.Account) []entry.Account {
-	most := len(accounts)
-	for i := range segments {
-		most += len(segments[i].of(shard))
+func (ms *Moves) bytes() (bytes int64) {
+	for i := range ms.shards {
+		bytes += int64(cap(ms.shards[i]))
 	}
-	if most == len(accounts) {
-		return accounts
-	}
-	// places is a hash table of places in accounts, from 1. Go's map takes several times as long.
-	w, tableBits := workspaces.Get().(*workspace), bits.Len(uint(most+most/2))
-	defer workspaces.Put(w)
-	w.places = append(w.places[:0], make([]uint32, 1<<tableBits)...)
-	places, shift := w.places, (64-tableBits)&63
-	find := func(a entry.Account) *uint32 {
-		at := uint64(a) * 0x9e3779b97f4a7c15 >> shift
-		for places[at] != 0 && accounts[places[at]-1] != a {
-			at = (at + 1) & uint64(len(places)-1)
-		}
-		return &places[at]
-	}
-	for i, a := range accounts {
-		*find(a) = uint32(i + 1)
-	}
-	for i := range segments {
-		some := segments[i].of(shard)
-		for k := range some {
-			a := entry.Account(some[k].of)
-			place := find(a)
-			if *place == 0 {
-				accounts = append(accounts, a)
-				*place = uint32(len(accounts))
-			}
-			some[k].of = *place - 1
-		}
-	}
-	return accounts
-}
-
-// accounts counts the accounts that have moves, with "no account".
-func (ms *moves) accounts() int {
-	ms.number()
-	n := bits.OnesCount64(ms.nones)
-	for _, accounts := range &ms.shards {
-		n += len(accounts)
-	}
-	return n
-}
-
-// appendFlows appends a flow for each account, shard by shard.
-func (ms *moves) appendFlows(all []Flow) []Flow {
-	if !ms.number() {
-		return all
-	}
-	var starts [Shards]int
-	end := len(all)
-	for shard, accounts := range &ms.shards {
-		starts[shard], end = end, end+len(accounts)
-	}
-	all = slices.Grow(all, end-len(all))[:end]
-	ms.each(Shards, func(shard int) {
-		flows := all[starts[shard]:]
-		for i, a := range ms.shards[shard] {
-			flows[i] = Flow{Account: a}
-		}
-		for i := range ms.segments {
-			for _, m := range ms.segments[i].of(shard) {
-				f, kind := &flows[m.of], uint64(m.what%highWord)
-				// Products take the place of branches on the kind, which no processor could predict.
-				in := m.amount * ((kind + 1) / 2)
-				out, remoteIn := m.amount-in, in*(kind/2)
-				if m.what&highWord != 0 {
-					f.In.Hi, f.Out.Hi, f.RemoteIn.Hi = f.In.Hi+in, f.Out.Hi+out, f.RemoteIn.Hi+remoteIn
-					continue
-				}
-				f.In, f.Out, f.RemoteIn = f.In.Plus(entry.Total{Lo: in}), f.Out.Plus(entry.Total{Lo: out}), f.RemoteIn.Plus(entry.Total{Lo: remoteIn})
-			}
-		}
-	})
-	return all
-}
-
-// overdraft gives the place of the first entry that would overdraw its payer, from the balances before the moves. They must not have been squeezed.
-func (ms *moves) overdraft(before Balances) (place int, found bool) {
-	if !ms.number() {
-		return 0, false
-	}
-	const none = 1 << (32 - kindBits)
-	var firsts [Shards]uint32
-	ms.each(Shards, func(shard int) {
-		if firsts[shard] = none; len(ms.shards[shard]) == 0 {
-			return
-		}
-		w := workspaces.Get().(*workspace)
-		defer workspaces.Put(w)
-		ms.readPayers(shard, before, w)
-		for i := range ms.segments {
-			for _, m := range ms.segments[i].of(shard) {
-				balance, isDebit := &w.balances[w.places[m.of]], m.debitMask()
-				if *balance += entry.Amount(m.amount) ^ isDebit - isDebit; *balance&isDebit < 0 {
-					firsts[shard] = min(firsts[shard], m.what>>kindBits)
-				}
-			}
-		}
-	})
-	place = int(slices.Min(firsts[:]))
-	return place, place != none
-}
-
-// readPayers fills w.balances, and has w.places give each account's place there. Each read misses the cache, so
-// the accounts that pay nothing are not read, and share the first place.
-func (ms *moves) readPayers(shard int, before Balances, w *workspace) {
-	accounts := ms.shards[shard]
-	w.places, w.payers = append(w.places[:0], make([]uint32, len(accounts))...), append(w.payers[:0], accounts...)
-	places, payers := w.places, w.payers
-	for i := range ms.segments {
-		for _, m := range ms.segments[i].of(shard) {
-			places[m.of] |= uint32(m.debitMask())
-		}
-	}
-	var n uint32
-	for i, a := range accounts {
-		payers[n] = a
-		n += places[i] & 1
-		places[i] &= n
-	}
-	w.balances = slices.Grow(w.balances[:0], int(n)+1)[:n+1]
-	before.ReadFinal(payers[:n], w.balances[1:])
-}
-
-// squeeze adds up each account's moves once they are many, so that a sum of many steps' entries
-// takes memory by its accounts. The order of the moves is lost.
-func (ms *moves) squeeze() {
-	const many = 1<<21/segmentMoves - 2
-	if len(ms.segments) < max(many, 2*ms.squeezed) {
-		return
-	}
-	flows := ms.appendFlows(nil)
-	ms.clear()
-	for i := range flows {
-		f := &flows[i]
-		for kind, total := range [...]entry.Total{debit: f.Out, credit: f.In.Minus(f.RemoteIn), remoteCredit: f.RemoteIn} {
-			if ms.makeRoom(); total.Lo != 0 || kind == debit && f.In == (entry.Total{}) { // an account keeps its flow even if that is zero
-				ms.add(f.Account, uint32(kind), total.Lo)
-			}
-			if total.Hi != 0 {
-				ms.add(f.Account, uint32(kind)+highWord, total.Hi)
-			}
-		}
-	}
-	ms.squeezed = len(ms.segments)
-}
-
-func (ms *moves) clear() {
-	for shard := 0; ms.numbered > 0 && shard < Shards; shard++ {
-		ms.shards[shard] = ms.shards[shard][:0]
-	}
-	ms.open, ms.segments, ms.numbered, ms.nones, ms.squeezed = ms.open[:0], ms.segments[:0], 0, 0, 0
+	return bytes * int64(unsafe.Sizeof(Move{}))
 }

@@ -28,9 +28,9 @@ func mergeQuickly(cursors []cursor, space []byte, frontier entry.Stamp, limit in
 	return mergeRounds(cursors, space, frontier, limit, last)
 }
 
-// sumQuickly is Flows.add for undated entries with a payer, whose accounts have rows in pages and whose
+// sumQuickly is Lister.add for undated entries with a payer, whose accounts have rows in pages and whose
 // sums don't carry. Given streams and their gross sums, it is Finalizer.settle for such entries that are sound payments.
-func sumQuickly(fs *Flows, entries entry.Packed, gross []entry.Total, streams int) (size int) {
+func sumQuickly(fs *Lister, entries entry.Packed, gross []entry.Total, streams int) (size int) {
 	if !quick || len(fs.sums) == 0 {
 		return 0
 	}
@@ -41,4 +41,4 @@ func sumQuickly(fs *Flows, entries entry.Packed, gross []entry.Total, streams in
 func mergeRounds(cursors []cursor, space []byte, frontier entry.Stamp, limit int, last *entry.Stamp) (size, n int)
 
 //go:noescape
-func sumEntries(fs *Flows, entries entry.Packed, gross []entry.Total, streams int) (size int)
+func sumEntries(fs *Lister, entries entry.Packed, gross []entry.Total, streams int) (size int)

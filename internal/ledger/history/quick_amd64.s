@@ -142,13 +142,13 @@ done:
 //	DI  the next to look up       R9   the sums             BX, R13  the payee's row and home
 //	CX  the next move             R10  remoteIn             R11      touched
 //
-// func sumEntries(fs *Flows, entries entry.Packed, gross []entry.Total, streams int) (size int)
+// func sumEntries(fs *Lister, entries entry.Packed, gross []entry.Total, streams int) (size int)
 TEXT ·sumEntries(SB), 0, $1032-72
 	MOVQ fs+0(FP), AX
-	LEAQ (Flows_index+rowIndex_pages)(AX), R8
-	MOVQ Flows_sums(AX), R9
-	MOVQ Flows_remoteIn(AX), R10
-	MOVQ Flows_touched(AX), R11
+	LEAQ (Lister_index+rowIndex_pages)(AX), R8
+	MOVQ Lister_sums(AX), R9
+	MOVQ Lister_remoteIn(AX), R10
+	MOVQ Lister_touched(AX), R11
 	MOVQ entries_base+8(FP), SI
 	MOVQ entries_len+16(FP), AX
 	ADDQ SI, AX

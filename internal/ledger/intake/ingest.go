@@ -20,15 +20,15 @@ type Ingester struct {
 	streams.Membership
 	Format *formats.Current
 	Store  *streamstore.Store
-	// Arrivals sums the new entries by account.
-	Arrivals history.Flows
+	// Arrivals lists what the new entries do to accounts.
+	Arrivals history.Lister
 }
 
 // Result is the result of taking in what the links brought.
 type Result struct {
 	streamstore.OfferResult
-	// Flows sums the entries that were seen. Openings are those of other outposts that are now held.
-	Flows       []history.Flow
+	// Moves are those of the entries that were seen. Openings are those of other outposts that are now held.
+	Moves       *history.Moves
 	SeenEntries int
 	Openings    []entry.Entry
 	// Reserved sums by account what their holds have changed, and Changes has their entries that close or rename an account.
@@ -64,10 +64,10 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 		return in
 	}
 	for _, run := range in.Seen {
-		ig.Arrivals.AddPacked(run.Entries)
+		ig.Arrivals.Add(run.Entries)
 		in.SeenEntries += run.Count
 	}
-	in.Flows = ig.Arrivals.Take()
+	in.Moves = ig.Arrivals.Take()
 	report := func(s entry.Outpost, n entry.Number, againstHeld bool, format string, args ...any) {
 		in.Conflicts = append(in.Conflicts, Conflict{s, n, ig.Names[s] + fmt.Sprintf(format, args...), againstHeld})
 	}

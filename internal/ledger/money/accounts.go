@@ -64,7 +64,9 @@ type Accounts struct {
 	// shown adds up the hashes of all accounts, except the rows' own hashes of those in changed.
 	shown   hashes
 	changed []change
-	// Those sums lack unshown, and the effect of installing, which is the last Install or nil.
+	// linear says that rows are hashed as format 7 has it.
+	linear bool
+	// Those sums lack unshown, and what installing adds, which is the last Install or nil.
 	unshown    hashes
 	installing *installation
 	// unsaved has the rows that have changed since the last Checkpoint.
@@ -83,7 +85,6 @@ func New(home entry.Outpost) *Accounts {
 		}
 	}}
 	as.cleared.advisedSums, as.arrivals = newAdvisedSums(), newArrivedSums()
-	as.table.home, as.table.parallel = home, func(n int, f func(int)) { as.Parallel(n, f) }
 	return as
 }
 
@@ -141,7 +142,7 @@ func (as *Accounts) Open(e *entry.Entry) {
 		as.open++
 	}
 	a.Opened = e.Stamp
-	a.setName(as.names.Add(uint64(e.Stamp), e.Memo))
+	a.name = as.names.Add(uint64(e.Stamp), e.Memo)
 }
 
 // Count implements history.Balances.
@@ -168,23 +169,28 @@ func (as *Accounts) ReadFinal(ids []entry.Account, into []entry.Amount) {
 
 // Copy is some accounts at one moment, for one checkpoint. Later changes leave it alone.
 type Copy struct {
-	home    entry.Outpost
-	ids     []entry.Account
+	home entry.Outpost
+	ids  []entry.Account
+	// rows goes through those that are wanted.
 	rows    iter.Seq2[int, *Account]
+	wanted  table.Bits
 	high    *highWords
 	names   names.Checkpoint
 	advised advisedSums
 }
 
-// copy takes next to no time, however many accounts there are. The caller must exclude all others
-// meanwhile, and must use the result. That needs no lock.
-func (as *Accounts) copy(rows table.Bits) Copy {
-	as.Finish()
-	as.Hash() // now no row changes without an Edit, so the rows can be read without the lock
-	return Copy{
-		ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, rows), high: as.high.clone(), names: as.names.Checkpoint(),
-		advised: as.cleared.freeze(), home: as.home,
+// copy takes next to no time, however many accounts there are, and doesn't wait for a step to reach the rows. The caller
+// must exclude all others meanwhile, and must use the result once that step has been installed. That needs no lock.
+func (as *Accounts) copy(wanted table.Bits) *Copy {
+	as.Hash() // now no row changes without being preserved, so the rows can be read without the lock
+	c := &Copy{
+		home: as.home, ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, wanted), wanted: wanted,
+		high: as.high.clone(), names: as.names.Checkpoint(), advised: as.cleared.freeze(),
 	}
+	if as.installing != nil {
+		as.installing.cut = c
+	}
+	return c
 }
 
 // OpenBalances lists the final balance that every known account has now, on the terms of Folder.Checkpoint.

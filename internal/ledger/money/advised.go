@@ -82,7 +82,6 @@ func (as *Accounts) FinalCredit(id entry.Account) entry.Total {
 
 // News removes the credits that have cleared, and gives the rest.
 func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
-	as.table.expectOwn(len(credits))
 	for _, credit := range credits {
 		as.warmRow(credit.Account)
 	}
@@ -91,10 +90,20 @@ func (as *Accounts) News(credits []advice.Credit) []advice.Credit {
 
 // HasCleared reports whether an advice's credit is no news to its account.
 func (as *Accounts) HasCleared(credit advice.Credit) bool {
-	if c := as.advisedAt(credit.Account); c.advice != nil {
-		return !c.withdrawn && c.total == credit.Total
+	return !as.advisedAt(credit.Account).isNews(credit.Total, as.FinalCredit(credit.Account))
+}
+
+// isNews reports whether a total is news to an account that has c, and those final credits.
+func (c advised) isNews(total, final entry.Total) bool {
+	if c.advice != nil {
+		return c.withdrawn || c.total != total
 	}
-	return as.FinalCredit(credit.Account) == credit.Total
+	return final != total
+}
+
+// yieldsTo reports whether c gives way to another advice, which it doesn't if it has told of a later time or a higher total.
+func (c advised) yieldsTo(h *advice.Header, total entry.Total) bool {
+	return c.advice == nil || h.Through >= c.advice.Through && !total.Less(c.total)
 }
 
 // Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
@@ -104,7 +113,7 @@ func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) (all bool) 
 	for i, credit := range credits {
 		soon, later := Upcoming(credits, i)
 		as.Warm(soon.Account, later.Account)
-		if old := as.advisedAt(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
+		if old := as.advisedAt(credit.Account); old.yieldsTo(h, credit.Total) {
 			// What was spent of the old advice and its later credits together may be more than either the old advice or the arrivals have alone.
 			if old.later != (entry.Total{}) && as.needs(credit.Account, old, 0) && (as.Relied == nil || as.Relied.Through < h.Through) {
 				as.Relied = h

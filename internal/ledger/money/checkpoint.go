@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -30,6 +31,7 @@ type Folder struct {
 // OpenFolder loads the checkpoint of a manifest into new accounts. With no manifest
 // the accounts stay as they are. It deletes whatever else the folder holds.
 func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, founders int, manifest []byte) (_ *Folder, err error) {
+	as.FollowFormat()
 	f := &Folder{accounts: as, fs: fs, dir: dir, serial: random}
 	var names, rows, advised []byte
 	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
@@ -76,8 +78,9 @@ func (f *Folder) loadRows() error {
 			var sum hashes
 			for i, id := range own {
 				a := rows.At(first + i)
-				h := as.high.hashes(id, a)
-				a.check, sum = a.checkOf(h), sum.plus(h)
+				high := as.high.at(id, a)
+				accounts, credits := as.hashRow(id, a, high)
+				a.check, sum.accounts, sum.credits = a.parity(id, high), sum.accounts+accounts, sum.credits+credits
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -96,28 +99,34 @@ func (f *Folder) Close() error { return f.accounts.names.Close() }
 // Checkpoint is the accounts that have changed since the last one.
 type Checkpoint struct {
 	folder *Folder
-	copy   Copy
+	copy   *Copy
 	swept  rowlog.Range
 	// unshown lets the loaded accounts have the same Hash as these, which is shown.
 	shown, unshown hashes
+	// installing adds to unshown. It is the step that was on its way to the rows, or nil.
+	installing *installation
 }
 
 // Checkpoint takes next to no time. The caller must exclude all others meanwhile, and must use the result, which needs no lock.
 // Each must have been saved before the next is made.
 func (f *Folder) Checkpoint() Checkpoint {
 	as := f.accounts
-	as.collect()
 	due := as.unsaved
-	swept := f.rows.Sweep(as.Len(), due.Count())
+	swept := f.rows.Sweep(as.Len(), due.Count()+as.Installing()/4) // a step names an account about four times
 	due.SetRange(swept.From, swept.To)
 	as.unsaved = table.NewBits(as.Len())
-	return Checkpoint{f, as.copy(due), swept, as.shown, as.unshown}
+	rows := as.copy(due)
+	return Checkpoint{f, rows, swept, as.shown, as.unshown, as.installing}
 }
 
 // Save makes the checkpoint durable. It gives the manifest to pass to OpenFolder, and the files that it refers to.
 // The manifest can be written until Close.
 func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) {
 	f := c.folder
+	if c.installing != nil {
+		c.installing.finish(math.MaxInt)
+		c.unshown = c.unshown.plus(c.installing.added)
+	}
 	advised, err := wire.Measure(c.writeAdvised)
 	if err != nil {
 		return manifest, nil, err

@@ -38,7 +38,7 @@ func (as *Accounts) Judge(reached entry.Stamp) func() Verdict {
 		return func() Verdict { return Verdict{reached: reached} }
 	}
 	// A share keeps new accounts from being added, so it must be short.
-	shares := make([]verdictShare, min(1+as.Len()/shareFlows, 256))
+	shares := make([]verdictShare, min(1+as.Len()/shareRows, 256))
 	return func() Verdict {
 		high := as.finalHighWords()
 		as.Parallel(len(shares), func(i int) { shares[i] = as.judge(reached, high, i, len(shares)) })

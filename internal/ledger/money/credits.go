@@ -46,9 +46,9 @@ func newlySpendable(before, after, other entry.Total) entry.Amount {
 // FinalCreditsOf gives the final credits of many accounts, sooner than one by one. A step's background work needs no lock for it.
 func (as *Accounts) FinalCreditsOf(ids []entry.Account) []entry.Total {
 	totals, high := make([]entry.Total, len(ids)), as.finalHighWords()
-	as.Parallel(len(ids)/shareFlows+1, func(share int) {
-		first := share * shareFlows
-		as.table.read(ids[first:min(first+shareFlows, len(ids))], func(i int, a *Account) {
+	as.Parallel(len(ids)/shareRows+1, func(share int) {
+		first := share * shareRows
+		as.table.read(ids[first:min(first+shareRows, len(ids))], func(i int, a *Account) {
 			totals[first+i] = entry.Total{Hi: high[ids[first+i]].credits, Lo: a.low.credits}
 		})
 	})

@@ -35,7 +35,7 @@ func (c Checkpoint) writeAdvised(w io.Writer) error {
 			return err
 		}
 	}
-	if sum == c.shown.advised {
+	if sum == c.shown.advised+c.unshown.advised {
 		return nil
 	}
 	return disk.Corruptf("an account's credits have changed in memory")

@@ -18,9 +18,10 @@ func (as *Accounts) mustHavePaid(e *entry.Entry, payer *Account) {
 	}
 }
 
-// mustSettle requires that only pending money becomes final, and that no final balance falls below zero.
-func (as *Accounts) mustSettle(a *Account, pending *sums, f *history.Flow) {
-	if broken := pending.in.Less(f.In) || pending.out.Less(f.Out) || a.Final+f.Net() < 0; broken && as.Format.Get() >= formats.V7 {
-		panic(fmt.Sprintf("money: account %d has %d, with %v coming and %v going, and can't settle %v and %v", f.Account, a.Final, pending.in, pending.out, f.In, f.Out))
+// mustSettle requires that only pending money becomes final, and that no debit leaves a final balance below zero. The row has the move's balance already.
+func (as *Accounts) mustSettle(id entry.Account, a *Account, pending entry.Total, m history.Move) {
+	_, last := m.Small()
+	if broken := pending.Less(m.Amount()) || m.Kind() == history.Debit && last && a.Final < 0; broken && as.Format.Get() >= formats.V7 {
+		panic(fmt.Sprintf("money: account %d has %v pending, and can't settle %v of kind %d, which leaves it %d", id, pending, m.Amount(), m.Kind(), a.Final))
 	}
 }

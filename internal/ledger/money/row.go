@@ -19,7 +19,7 @@ type Account struct {
 	// Opened is the stamp of the account's opening, or 0 if that isn't held.
 	Opened entry.Stamp
 	name   names.Ref
-	// check is the low bits of what the account adds to Hash and CreditsHash, plus nameCheck.
+	// check is the row's parity, unless it is changing.
 	check  uint16
 	Frozen bool
 	flags  uint8
@@ -34,15 +34,6 @@ const (
 	wideCredits
 	wide = wideIn | wideOut | wideCredits
 )
-
-// nameCheck stands for the place of the name, which differs between replicas and so is in no hash.
-func (a *Account) nameCheck() uint16 { return uint16(a.name) + uint16(a.name>>16) }
-
-func (a *Account) setName(name names.Ref) {
-	a.check -= a.nameCheck()
-	a.name = name
-	a.check += a.nameCheck()
-}
 
 // sums is an account's totals that no balance bounds. in and out sum the pending entries,
 // and credits is all that other outposts have paid it in the final history.
@@ -69,13 +60,21 @@ func (h *highWords) get(id entry.Account) words {
 	return h.of[id]
 }
 
-func (h *highWords) sums(id entry.Account, a *Account) sums {
-	var high words
-	if a.flags&wide != 0 {
-		high = h.get(id)
+// at gives the high words of an account's row.
+func (h *highWords) at(id entry.Account, a *Account) words {
+	if a.flags&wide == 0 {
+		return words{}
 	}
+	return h.get(id)
+}
+
+func (h *highWords) sums(id entry.Account, a *Account) sums { return a.sums(h.at(id, a)) }
+
+func (a *Account) sums(high words) sums {
 	return sums{entry.Total{Hi: high.in, Lo: a.low.in}, entry.Total{Hi: high.out, Lo: a.low.out}, entry.Total{Hi: high.credits, Lo: a.low.credits}}
 }
+
+func (s *sums) high() words { return words{s.in.Hi, s.out.Hi, s.credits.Hi} }
 
 // store leaves the credits unwritten unless they change, since a step's background work may be reading them.
 func (h *highWords) store(id entry.Account, a *Account, s *sums) {
@@ -83,7 +82,7 @@ func (h *highWords) store(id entry.Account, a *Account, s *sums) {
 		a.low.credits = s.credits.Lo
 	}
 	if uint64(a.flags&wide)|s.in.Hi|s.out.Hi|s.credits.Hi != 0 {
-		h.set(id, a, words{s.in.Hi, s.out.Hi, s.credits.Hi})
+		h.set(id, a, s.high())
 	}
 }
 
@@ -91,9 +90,14 @@ func (h *highWords) set(id entry.Account, a *Account, high words) {
 	if a.flags&wide == 0 && high == (words{}) {
 		return
 	}
+	h.put(id, high)
+	a.flags = a.flags&^wide | uint8(min(high.in, 1)*wideIn|min(high.out, 1)*wideOut|min(high.credits, 1)*wideCredits)
+}
+
+func (h *highWords) put(id entry.Account, high words) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if a.flags &^= wide; high == (words{}) {
+	if high == (words{}) {
 		delete(h.of, id)
 		return
 	}
@@ -101,15 +105,10 @@ func (h *highWords) set(id entry.Account, a *Account, high words) {
 		h.of = map[entry.Account]words{}
 	}
 	h.of[id] = high
-	a.flags |= uint8(min(high.in, 1)*wideIn | min(high.out, 1)*wideOut | min(high.credits, 1)*wideCredits)
 }
 
 // setSums changes an account that change has given.
-func (as *Accounts) setSums(id entry.Account, a *Account, s sums) {
-	more := hashTotal(id, s.credits) - hashTotal(id, as.high.sums(id, a).credits)
-	as.shown.credits, a.check = as.shown.credits+more, a.check+uint16(more)
-	as.high.store(id, a, &s)
-}
+func (as *Accounts) setSums(id entry.Account, a *Account, s sums) { as.high.store(id, a, &s) }
 
 // addPending and takePending change the pending sums of an account, and give it.
 func (as *Accounts) addPending(id entry.Account, in, out entry.Total) *Account {

@@ -34,7 +34,7 @@ func flagIf(set bool, flag byte) byte {
 }
 
 // encodeRows fails if a row is damaged.
-func (c Copy) encodeRows(put func(span int, data []byte) error) (err error) {
+func (c *Copy) encodeRows(put func(span int, data []byte) error) (err error) {
 	var buf []byte
 	var p previousRow
 	flush := func() {

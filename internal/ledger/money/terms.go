@@ -16,6 +16,6 @@ func (as *Accounts) Reserve(id entry.Account, amount entry.Amount) {
 func (as *Accounts) Rename(id entry.Account, name string) {
 	if as.Known(id) != nil {
 		a := as.change(id)
-		a.setName(as.names.Add(uint64(a.Opened), name))
+		a.name = as.names.Add(uint64(a.Opened), name)
 	}
 }
