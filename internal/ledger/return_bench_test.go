@@ -118,7 +118,11 @@ func makeReturnSetUp(b *testing.B, dir string) *returnSetUp {
 		c.Habits = []workload.Habit{workload.Habit(*benchHabit)}
 	}
 	people, s, saved := workload.NewPopulation(c), new(returnSetUp), make(chan struct{})
-	mars := openReturning(b, dir, s, ledger.Config{Openings: network.Listed(people.Openings()), Options: ledger.Options{SnapshotWork: 1}, OnSnapshot: func(snapshot ledger.Snapshot, done func(error)) {
+	openings := people.Openings()
+	for i := 0; i < len(openings) && c.Habits != nil; i++ { // an employer pays far more than its share
+		openings[i].Balance += 1 << 36
+	}
+	mars := openReturning(b, dir, s, ledger.Config{Openings: network.Listed(openings), Options: ledger.Options{SnapshotWork: 1}, OnSnapshot: func(snapshot ledger.Snapshot, done func(error)) {
 		state, err := wire.Append(snapshot.State, snapshot.Rest)
 		s.State = state
 		done(err)

@@ -37,6 +37,8 @@ type arrival struct {
 	// cleared is the work on credit on arrival, which shares the job.
 	cleared arriving.Summed
 	added   advising.Added
+	// verdict is on the advices that the step before has passed.
+	verdict money.Verdict
 }
 
 // finality is the result of merging and hashing up to the frontier.
@@ -66,7 +68,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+final.Moves.Len() > 0 || in.cleared.Credits() || in.added.News()
+	return in.More || in.cleared.More || final.More || final.summed.More || s.guarding || l.moreDue.Load(), len(in.Seen)+len(in.Held)+final.Moves.Len() > 0 || in.cleared.Credits() || in.added.News() || in.verdict.News()
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -159,7 +161,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	}
 	known, tip, sum := l.order.Heard, l.streams.Tip, l.adviser.Begin(next.Limit)
 	clearArrived := l.clearer.Begin(next.FinalLimits(summary.Format))
-	addLater := l.adviser.Adder.Begin(next.Advices, l.recovery.Closings.ID())
+	hear, judge := l.adviser.Adder.Begin(summary.Format, next.Advices, l.recovery.Closings.ID()), l.accounts.Judge()
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() (a arrival) {
 		defer l.clock.since(began, stageTakingIn)
 		if a.Result = l.ingester.Ingest(next, known); a.Err == nil {
@@ -167,8 +169,9 @@ func (l *Ledger) begin(index uint64, next *Step) {
 			a.cleared, a.Err = clearArrived(l.streams.Store.View(), &a.Result)
 		}
 		if a.Err == nil {
-			a.added, a.Err = addLater(l.streams.Store.View(), a.cleared.Counts())
+			a.added, a.Err = hear(l.streams.Store.View(), a.cleared.Counts())
 		}
+		a.verdict = judge()
 		return a
 	}, done)
 	file := l.releaser.Begin()
@@ -269,7 +272,10 @@ func (l *Ledger) endStep() error {
 	if err := l.install(); err != nil {
 		return err
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.accounts.Complete()
+	l.adviser.Confirm()
 	l.step.Store(nil)
 	l.reached = 0 // the command may move the history back
 	return nil
@@ -278,6 +284,7 @@ func (l *Ledger) endStep() error {
 func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.adviser.End(&in.verdict)
 	l.work += in.SeenEntries
 	for i := range in.Openings {
 		l.accounts.Open(&in.Openings[i])
@@ -302,10 +309,12 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	}
 	l.streams.NoteUnreadable(in.Unreadable)
 	l.streams.NoteRefuted(&in.OfferResult)
-	l.clearer.Install(&in.cleared, final.Tip.Counts)
+	credits := []money.Prepared{l.clearer.Install(&in.cleared, final.Tip.Counts)}
 	l.work += in.cleared.Reread / summedPerWork
-	if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the moves' effect at once
-		l.accounts.Complete()
+	if l.format.Get() < Format7 {
+		if l.accounts.Install(in.prepared, final.prepared); l.format.Get() < Format5 { // its digests have the moves' effect at once
+			l.accounts.Complete()
+		}
 	}
 	l.moveTip(final.Step)
 	l.reached = final.reached
@@ -314,8 +323,11 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 	}
 	l.adviser.Install(&final.summed, final.reached)
 	if last := l.order.Reading; in.added.News() {
-		l.adviser.InstallAdded(&in.added)
+		credits = append(credits, l.adviser.InstallAdded(&in.added)...)
 		l.recordRise(last)
+	}
+	if l.format.Get() >= Format7 { // last, since an account that is used after it has to wait for its shard
+		l.accounts.Install(append(credits, in.prepared, final.prepared)...)
 	}
 	l.work += (final.summed.Entries + final.summed.Listed) / summedPerWork
 	if final.reached >= l.recovery.Shown || l.Roster.First(entry.Last, l.Home).Within(final.Tip.Counts) {

@@ -55,11 +55,8 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 		ad.Withdraw()
 		return ad.draft(&intake.Step{})
 	}
-	for _, chunk := range next.Advices {
-		c, credits, err := advice.Read(chunk, ad.Founders)
-		if err == nil && ad.accepts(c.Header) && !ad.Adder.hasOvertaken(c.Header) {
-			ad.clear(c, credits)
-		}
+	if ad.Format.Get() < formats.V7 {
+		ad.hearBefore7(next.Advices)
 	}
 	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
 		return nil
@@ -147,10 +144,20 @@ func (ad *Adviser) Install(s *Summed, reached entry.Stamp) {
 		*coverage = nil
 	}
 	ad.final = max(reached, ad.Streams.Tip.Stamp-1)
-	if reached < ad.Recovery.CoveredBy {
-		return
+	if ad.Accounts.Reached = reached; reached < ad.Recovery.CoveredBy {
+		ad.Accounts.Reached = 0
 	}
-	if short, by := ad.Accounts.Confirm(reached); by != nil {
+	if ad.Format.Get() < formats.V7 {
+		ad.Confirm()
+	}
+}
+
+// Confirm has the advices that the final history has passed judged and ended at once. No background work may be running.
+func (ad *Adviser) Confirm() { ad.End(new(ad.Accounts.Judge()())) }
+
+// End ends the advices that the final history has borne out, and raises a fork if it has refuted one. It must come first in giving effect to a step.
+func (ad *Adviser) End(v *money.Verdict) {
+	if short, by := ad.Accounts.End(v); by != nil {
 		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised more credits for account %s:%d than the final history has", ad.Names[by.Author], ad.Names[ad.Home], short.Number()))
 	}
 }

@@ -33,8 +33,9 @@ func TestADebitOnAnAdviceLeavesRoomForACoverAndIsNotDatedBeforeIt(t *testing.T) 
 	header, _ := x.read(step)
 	Must(t, x.m.Control(ledger.Control{Lead: new(entry.Time(header.Through + 1).Sub(x.m.Clock))}))
 	step.Limit = 700
-	x.m.Commit(step.Command(x.m.Writes, x.m.Clock), nil) // a second step would stamp from the new reading plus the lead
-	Must(t, x.m.Control(ledger.Control{Lead: new(time.Duration(0))}))
+	x.m.Commit(step.Command(x.m.Writes, x.m.Clock), nil)
+	Must(t, x.m.Control(ledger.Control{Lead: new(time.Duration(0))})) // or the step that gives it effect would stamp from the new reading plus the lead
+	x.m.Commit((&ledger.Step{Limit: 700}).Command(x.m.Writes, x.m.Clock), nil)
 	spent := x.m.Pay(miner, Account(Mars, 3), OpeningBalance+7)
 	Want(t, "the spending", spent.Outcome, ledger.Accepted)
 	debit := x.m.Row(Mars, spent.Number)

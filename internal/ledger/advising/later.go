@@ -8,14 +8,15 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/arriving"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/money"
 )
 
 // With credit on arrival (R21), an account can spend its advised credits and its later ones: those that have cleared on
 // arrival and lie beyond its advice. Either kind may come first. A credit that arrives after the advice is added to it. An advice
-// that arrivals have overtaken takes effect a step late, together with the sum of the credits beyond it. model/sums.pml checks the rule.
+// that arrivals have overtaken takes effect together with the sum of the credits beyond it. model/sums.pml checks the rule.
 
-// Adder finds the later credits, in a step's background work.
+// Adder reads advices and finds the later credits, in a step's background work.
 type Adder struct {
 	Founders int
 	Home     entry.Outpost
@@ -42,15 +43,15 @@ const maxAgreed = 1 << 16
 
 // Added is what the Adder's work came to.
 type Added struct {
-	overtaken []readChunk
-	later     []laterCredits
+	heard []heard
+	later []laterCredits
 	// otherBranch is an advice that sums up other entries of a stream than are held here.
 	otherBranch *advice.Header
 	stream      entry.Outpost
 }
 
 // News reports whether it has anything to install.
-func (a *Added) News() bool { return len(a.overtaken)+len(a.later) > 0 }
+func (a *Added) News() bool { return len(a.heard)+len(a.later) > 0 }
 
 type readChunk struct {
 	advice.Chunk
@@ -68,9 +69,9 @@ type laterCredits struct {
 	sum entry.Total
 }
 
-// hasOvertaken reports whether entries beyond an advice have cleared on arrival.
-func (a *Adder) hasOvertaken(h *advice.Header) bool {
-	for s, count := range a.Credit.Counts {
+// overtakes reports whether some counts of entries pass an advice.
+func overtakes(counts []entry.Number, h *advice.Header) bool {
+	for s, count := range counts {
 		if count > h.Count(entry.Outpost(s)) {
 			return true
 		}
@@ -80,27 +81,29 @@ func (a *Adder) hasOvertaken(h *advice.Header) bool {
 
 // Begin gives a step's work, which runs without the lock. That must be told how many
 // entries of each stream will have cleared on arrival after the step, or nil if none clear.
-func (a *Adder) Begin(chunks [][]byte, lastClosing uint64) func(streams Streams, cleared []entry.Number) (Added, error) {
+func (a *Adder) Begin(format formats.Format, encoded [][]byte, lastClosing uint64) func(streams Streams, cleared []entry.Number) (Added, error) {
 	before, oldest := a.Credit.Counts, a.Accounts.OldestAdvice()
 	var overtaken [][]byte
-	for i := 0; before != nil && i < len(chunks); i++ {
-		if h, err := advice.HeaderOf(chunks[i], a.Founders); err == nil && len(h.Counts) <= len(before) &&
-			h.Receiver == a.Home && h.LastClosing == lastClosing && a.hasOvertaken(h) {
-			overtaken = append(overtaken, chunks[i])
-		}
+	if format < formats.V7 {
+		overtaken, encoded = a.overtakenBefore7(encoded, lastClosing), nil
 	}
 	return func(streams Streams, cleared []entry.Number) (Added, error) {
-		if cleared == nil || oldest == 0 && overtaken == nil {
+		chunks := a.sift(encoded, lastClosing)
+		if cleared == nil || oldest == 0 && len(overtaken)+len(chunks) == 0 {
 			a.agreed = nil
-			return Added{}, nil
+			return Added{heard: a.gather(chunks)}, nil
 		}
 		if a.agreed == nil || len(a.agreed) > maxAgreed {
 			a.agreed = map[streamPoint]bool{}
 		}
+		a.Accounts.Finish() // and not under the lock
 		w := &addition{Adder: a, streams: streams, cleared: cleared, places: map[advisedAccount]int{}}
 		err := w.addToStanding(before, oldest)
-		if err == nil {
-			err = w.addToOvertaken(overtaken)
+		if err == nil && format < formats.V7 {
+			err = w.addToOvertakenBefore7(overtaken)
+		} else if err == nil {
+			err = w.addToSifted(chunks)
+			w.heard = a.gather(chunks)
 		}
 		return w.Added, err
 	}
@@ -141,25 +144,17 @@ func (w *addition) addToStanding(before []entry.Number, oldest entry.Stamp) erro
 	return nil
 }
 
-// addToOvertaken sums all that has cleared beyond some chunks, for the accounts to which they are news.
-func (w *addition) addToOvertaken(chunks [][]byte) error {
+// addToNews sums all that has cleared beyond some chunks, for their credits, which must be news.
+func (w *addition) addToNews(chunks []readChunk) error {
 	news, after := map[entry.Account][]advisedAccount{}, slices.Clone(w.cleared)
-	for _, chunk := range chunks {
-		c, listed, err := advice.Read(chunk, w.Founders)
-		if err != nil {
-			continue
-		}
-		w.overtaken = append(w.overtaken, readChunk{c, listed})
-		w.Lock.Lock()
-		fresh := slices.DeleteFunc(slices.Clone(listed), w.Accounts.HasCleared)
-		w.Lock.Unlock()
-		for _, credit := range fresh {
+	for _, c := range chunks {
+		for _, credit := range c.credits {
 			// A repeat of a chunk is no news once the first has been taken, so its later credits must not be added again.
 			if !slices.ContainsFunc(news[credit.Account], func(a advisedAccount) bool { return a.Credit == credit && a.advice.Equal(c.Header) }) {
 				news[credit.Account] = append(news[credit.Account], advisedAccount{credit, c.Header})
 			}
 		}
-		for s := 0; s < len(after) && len(fresh) > 0; s++ {
+		for s := 0; s < len(after) && len(c.credits) > 0; s++ {
 			after[s] = min(after[s], c.Count(entry.Outpost(s)))
 		}
 	}
@@ -233,8 +228,8 @@ func (w *addition) compare(h *advice.Header, s entry.Outpost) error {
 	return err
 }
 
-// InstallAdded gives effect to the Adder's work. It must follow Install.
-func (ad *Adviser) InstallAdded(a *Added) {
+// InstallAdded gives effect to the Adder's work, but for the totals that it returns, which the caller must pass to money's Install. It must follow Install.
+func (ad *Adviser) InstallAdded(a *Added) (totals []money.Prepared) {
 	if ad.Adder.Credit.Counts == nil { // the arrived credits have been withdrawn since the work began
 		a.later, a.otherBranch = nil, nil
 	}
@@ -242,14 +237,19 @@ func (ad *Adviser) InstallAdded(a *Added) {
 		ad.Recovery.RaiseFork(fmt.Sprintf("%s advised credits from other entries of %s than are held here", ad.Names[h.Author], ad.Names[a.stream]))
 	}
 	if !ad.sound() {
-		return
+		return nil
 	}
-	for _, c := range a.overtaken {
-		if ad.accepts(c.Header) {
+	for _, h := range a.heard {
+		if !ad.accepts(h.Header) {
+			continue
+		}
+		totals = append(totals, h.plain)
+		for _, c := range h.spans {
 			ad.clear(c.Chunk, c.credits)
 		}
 	}
 	for _, l := range a.later {
 		ad.Accounts.AddLater(l.advice, l.Credit, l.sum)
 	}
+	return totals
 }

@@ -117,12 +117,14 @@ func (c *Clearer) Begin(limit, further int) Work {
 		credits.reset()
 		s.credits = credits
 		err = p.sum(&s, view, in)
+		s.prepared = c.Accounts.PrepareArrived(s.arrived)
 		return s, err
 	}
 }
 
 // Install gives effect to that work. final is each stream's entries that the same step has made final.
-func (c *Clearer) Install(summed *Summed, final []entry.Number) {
+// The caller must pass the result to money's Install.
+func (c *Clearer) Install(summed *Summed, final []entry.Number) (credits money.Prepared) {
 	s := c.State
 	for i, choice := range summed.choices {
 		s.Note(choice.stream, choice.number, &summed.choices[i].entry)
@@ -135,7 +137,11 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 		s.Counts, s.Lagging = slices.Clone(final), true
 		s.Counts[c.Streams.Home] = 0
 	default:
-		c.Accounts.Arrive(summed.arrived)
+		if c.Format.Get() < formats.V7 || s.Overreached { // their effect is needed at once
+			c.Accounts.Arrive(summed.arrived)
+		} else {
+			credits = summed.prepared
+		}
 		reached := slices.Clone(summed.counts)
 		for stream := range summed.counts {
 			if summed.ending && entry.Outpost(stream) != c.Streams.Home { // the final history may have passed all that had cleared
@@ -148,6 +154,7 @@ func (c *Clearer) Install(summed *Summed, final []entry.Number) {
 		s.Counts, s.Through, s.Lagging, s.Reached = summed.counts, summed.through, summed.More, reached
 		s.Overreached = s.Overreached && (s.Lagging || !c.Accounts.SpentMoreThanArrived())
 	}
+	return credits
 }
 
 // Withdraw stops the clearing, and takes back the arrived money that is unspent.

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -24,9 +25,10 @@ type Summed struct {
 	counts         []entry.Number
 	through        []entry.Stamp
 	credits        *tally
-	// arrived has the sum of each account that the tally has paid, in order.
-	arrived []advice.Credit
-	choices []heldChoice
+	// arrived has the sum of each account that the tally has paid.
+	arrived  []advice.Credit
+	prepared money.Prepared
+	choices  []heldChoice
 }
 
 // Credits reports whether it lets any account spend more.

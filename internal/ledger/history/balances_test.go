@@ -41,3 +41,12 @@ func allAtOnce(n int, f func(i int)) {
 	}
 	all.Wait()
 }
+
+// listing is a Lister that takes entries unpacked, and gives flows.
+type listing struct{ Lister }
+
+func (l *listing) Add(stream entry.Outpost, entries []entry.Entry) {
+	l.Lister.Add(entry.Packed{}.Append(stream, entries))
+}
+
+func (l *listing) Take() []Flow { return l.Lister.Take().Flows() }

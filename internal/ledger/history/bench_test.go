@@ -113,14 +113,14 @@ func BenchmarkStages(b *testing.B) {
 		}
 		return benchStep
 	})
-	var flows Flows
+	var lister Lister
 	perEntry(b, "sum", func(*testing.B) int {
-		flows.AddPacked(step)
-		flows.Take()
+		lister.Add(step)
+		lister.Take()
 		return benchStep
 	})
 	perEntry(b, "finalize", func(b *testing.B) int { return finalize(b, people, view) })
-	b.Run("floor", func(b *testing.B) { floors(b, step, &flows) })
+	b.Run("floor", func(b *testing.B) { floors(b, step, &lister) })
 }
 
 // packedStreams decodes each block only once.
@@ -139,14 +139,14 @@ func (p packedStreams) PackedBlock(s entry.Outpost, k uint64, space entry.Packed
 
 // floors times only what no design of a stage could avoid, for one step's entries. Nothing is
 // checked, and accounts are looked up beforehand.
-func floors(b *testing.B, step entry.Packed, flows *Flows) {
+func floors(b *testing.B, step entry.Packed, lister *Lister) {
 	type move struct {
 		from, to uint16
 		amount   uint32
 	}
 	var moves []move
 	for h := range step.Headers() {
-		moves = append(moves, move{uint16(flows.row(h.From())), uint16(flows.row(h.To())), uint32(h.Amount())})
+		moves = append(moves, move{uint16(lister.row(h.From())), uint16(lister.row(h.To())), uint32(h.Amount())})
 	}
 	space, rows := make([]byte, len(step)), new([1 << 16]sums)
 	// The format codes four symbols for each entry, in two chains of table look-ups.

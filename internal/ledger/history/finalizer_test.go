@@ -166,9 +166,9 @@ func TestFinalizerMatchesASort(t *testing.T) {
 			} else if fault != "" {
 				return
 			}
-			settled.settle(step.Flows)
+			settled.settle(step.Moves.Flows())
 			got := map[entry.Account]Flow{}
-			for _, flow := range step.Flows {
+			for _, flow := range step.Moves.Flows() {
 				got[flow.Account] = flow
 			}
 			if !maps.Equal(got, want.flows) || !slices.Equal(step.Tip.Gross, want.gross) {

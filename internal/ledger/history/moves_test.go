@@ -18,9 +18,9 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 			before.of[accounts[i]] = 1 << 40
 		}
 	}
-	var fs Flows
+	var fs listing
 	fs.Begin(before, allAtOnce)
-	for _, count := range []int{10, 50_000, 2_000_000} { // the last is squeezed
+	for _, count := range []int{10, 50_000, 2_000_000} {
 		want := maps.Clone(before.of)
 		for range count {
 			e := entry.Entry{From: accounts[rng.IntN(len(accounts))], To: accounts[rng.IntN(len(accounts))], Amount: entry.Amount(rng.Int64N(1000))}
@@ -32,7 +32,7 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 		if maps.DeleteFunc(want, isZero); !maps.Equal(maps.Collect(fs.balances(before)), want) {
 			t.Fatalf("the balances after %d entries are wrong", count)
 		}
-		if moves := len(fs.moves.segments)*segmentMoves + len(fs.moves.open); moves == 0 || moves > 1<<21 || len(fs.sums) == 0 {
+		if moves := fs.moves().Len(); moves == 0 || moves > 2*count || len(fs.sums) == 0 {
 			t.Fatalf("%d entries have %d moves and %d rows", count, moves, len(fs.sums))
 		}
 		before.settle(fs.Take())
@@ -45,7 +45,7 @@ func TestRowsAndMovesTogetherMatchAMap(t *testing.T) {
 func TestOnlyAPaymentCountsAsDated(t *testing.T) {
 	for _, kind := range []entry.Kind{entry.Payment, entry.Deposit} {
 		e := entry.Entry{Kind: kind, From: entry.NewAccount(1, 1), To: entry.NewAccount(0, 1), Amount: 6, Extras: entry.Extra{Release: 1}.Pack()}
-		var fs Flows
+		var fs listing
 		fs.Add(1, []entry.Entry{e})
 		for _, f := range fs.Take() {
 			if f.Account == e.To && (f.RemoteIn == entry.Total{}) != e.Dated() {

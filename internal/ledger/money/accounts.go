@@ -37,6 +37,8 @@ type Totals struct {
 	Surplus entry.Amount `json:",omitempty"`
 	// Relied is the latest advice that a debit has relied on, until the final history has passed it.
 	Relied *advice.Header `json:",omitempty"`
+	// Reached is a stamp up to which all is settled, until the advices up to it have been judged. That takes a step from format 7 on.
+	Reached entry.Stamp `json:",omitempty"`
 }
 
 // Accounts is every account that a held entry names, at any outpost.
@@ -177,6 +179,8 @@ type Copy struct {
 	high    *highWords
 	names   names.Checkpoint
 	advised advisedSums
+	// arrivals is set only if the rows are saved with their advised and arrived credits, as they are from format 7 on.
+	arrivals *arrivedSums
 }
 
 // copy takes next to no time, however many accounts there are, and doesn't wait for a step to reach the rows. The caller
@@ -186,6 +190,9 @@ func (as *Accounts) copy(wanted table.Bits) *Copy {
 	c := &Copy{
 		home: as.home, ids: as.table.Accounts(), rows: as.table.stored.Values().FreezeSome(nil, wanted), wanted: wanted,
 		high: as.high.clone(), names: as.names.Checkpoint(), advised: as.cleared.freeze(),
+	}
+	if as.linear {
+		c.arrivals = new(as.arrivals.freeze())
 	}
 	if as.installing != nil {
 		as.installing.cut = c

@@ -12,7 +12,7 @@ import (
 func TestAdvisedCreditsAreExactBeyond64Bits(t *testing.T) {
 	as, id := New(0), entry.NewAccount(0, 1)
 	settle := func(in, out entry.Total) {
-		as.Settle([]history.Flow{{Account: id, In: in, Out: out, RemoteIn: in}})
+		as.Settle(history.MovesOf(history.Flow{Account: id, In: in, Out: out, RemoteIn: in}))
 	}
 	as.Open(&entry.Entry{Stamp: 1, To: id})
 	turnover := entry.Total{Lo: math.MaxUint64 - 4}
@@ -25,7 +25,8 @@ func TestAdvisedCreditsAreExactBeyond64Bits(t *testing.T) {
 		t.Fatalf("got %+v, and it relied on %v", got, as.Relied)
 	}
 	settle(entry.Total{Lo: 21}, entry.Total{})
-	if _, by := as.Confirm(10); by != nil || as.Known(id).Available != 9 || as.Ahead(id) != (Ahead{}) || as.Relied != nil {
+	as.Reached = 10
+	if _, by := as.End(new(as.Judge()())); by != nil || as.Known(id).Available != 9 || as.Ahead(id) != (Ahead{}) || as.Relied != nil {
 		t.Errorf("got %+v and %+v, refuting %v", as.Known(id), as.Ahead(id), by)
 	}
 }

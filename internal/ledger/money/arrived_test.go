@@ -30,7 +30,7 @@ func TestASnapshotHasTheArrivedCreditsAsTheyWere(t *testing.T) {
 	hash := as.ArrivedHash()
 	write, thaw := as.FreezeArrived()
 	defer thaw()
-	as.Settle(flows[:accounts-1])
+	as.Settle(history.MovesOf(flows[:accounts-1]...))
 	if first, last := as.arrivedAt(1), as.arrivedAt(accounts); first != (arrived{}) || last.ahead() != huge {
 		t.Errorf("the first account has %v left, and the last %v", first, last)
 	}
@@ -56,12 +56,12 @@ func TestArrivedCreditsTakeAWordEachUntilTheyAreFinal(t *testing.T) {
 	}
 	as := New(0)
 	credits, flows := wages(accounts, entry.Total{Lo: 7})
-	as.PendAll(flows)
+	as.PendAll(history.MovesOf(flows...))
 	before := heapEach()
 	if as.Arrive(credits); heapEach() > before+9 {
 		t.Errorf("they take %.1f bytes each", heapEach()-before)
 	}
-	if as.Settle(flows); heapEach() > before+1 || as.table.Find(1).Available != 7 {
+	if as.Settle(history.MovesOf(flows...)); heapEach() > before+1 || as.table.Find(1).Available != 7 {
 		t.Errorf("once they are final they take %.1f bytes each, and the first account is %+v", heapEach()-before, as.table.Find(1))
 	}
 	runtime.KeepAlive(credits)

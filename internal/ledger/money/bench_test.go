@@ -26,13 +26,13 @@ func BenchmarkStep(b *testing.B) {
 				as.Open(&entry.Entry{Stamp: 1, To: account(n)})
 			}
 			as.Hash()
-			var steps [8][]history.Flow
+			var steps [8]*history.Moves
 			for i := range steps {
 				paid := make([]entry.Entry, entries)
 				for j := range paid {
 					paid[j] = payment(account(random.Uint32N(count)), account(random.Uint32N(count)), 1)
 				}
-				steps[i] = flows(paid...)
+				steps[i] = moves(paid...)
 			}
 			as.PendAll(steps[0])
 			for i := 0; b.Loop(); i++ {
@@ -67,9 +67,9 @@ func BenchmarkAdvices(b *testing.B) {
 		for i := range credits {
 			credits[i].Total.Lo++
 		}
-		as.PendAll(paid)
+		as.PendAll(history.MovesOf(paid...))
 		timed("clear-ms", func() { as.Clear(&advice.Header{Through: through}, credits) })
-		as.Settle(paid)
-		timed("confirm-ms", func() { as.Confirm(through) })
+		as.Settle(history.MovesOf(paid...))
+		timed("confirm-ms", func() { as.Reached = through; as.End(new(as.Judge()())) })
 	}
 }

@@ -36,6 +36,9 @@ func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, founders int
 	var names, rows, advised []byte
 	if r := (wire.Reader{Rest: manifest}); len(manifest) > 0 {
 		names, rows, advised, as.unshown = r.Bytes(), r.Bytes(), r.Bytes(), hashes{accounts: r.Uint(), credits: r.Uint()}
+		if as.linear {
+			as.unshown.advised, as.unshown.arrived = r.Uint(), r.Uint()
+		}
 		if as.shown = as.shown.minus(as.unshown); r.Err() != nil {
 			return nil, disk.Corruptf("the accounts' manifest: %v", r.Err())
 		}
@@ -47,7 +50,7 @@ func OpenFolder(as *Accounts, fs vfs.FS, dir string, random uint64, founders int
 		return nil, err
 	}
 	if len(manifest) > 0 {
-		if err := cmp.Or(f.loadRows(), as.readAdvised(advised, founders)); err != nil {
+		if err := cmp.Or(f.loadRows(founders), as.readAdvised(advised, founders)); err != nil {
 			return nil, err
 		}
 	}
@@ -62,16 +65,20 @@ func (f *Folder) newName(kind string) string {
 	return fmt.Sprintf("%s-%016x", kind, f.serial)
 }
 
-func (f *Folder) loadRows() error {
+func (f *Folder) loadRows(founders int) error {
 	as, ids := f.accounts, make([]entry.Account, f.rows.Rows())
 	as.unsaved = table.NewBits(len(ids))
 	var mu sync.Mutex
+	spans := sync.Pool{New: func() any { return &loadingSpan{as: as, founders: founders} }}
 	return as.table.stored.Load(ids, func(rows *table.List[Account]) error {
 		return f.rows.Load(as.Parallel, func(span int, records [][]byte) error {
 			first := span * rowlog.SpanRows
 			own := ids[first:min(first+rowlog.SpanRows, len(ids))]
+			s := spans.Get().(*loadingSpan)
+			defer spans.Put(s)
+			s.first, s.ids, s.ahead = first, own, s.ahead[:0]
 			for _, data := range records {
-				if !decodeRows(data, first, own, rows, &as.high) {
+				if !s.decode(data) {
 					return disk.Corruptf("the accounts from row %d are malformed", first)
 				}
 			}
@@ -85,9 +92,25 @@ func (f *Folder) loadRows() error {
 			mu.Lock()
 			defer mu.Unlock()
 			as.shown = as.shown.plus(sum)
+			for i := range s.ahead {
+				as.loadAdvised(own[i], s.ahead[i].advised)
+				as.loadArrived(own[i], s.ahead[i].arrived)
+			}
 			return nil
 		})
 	})
+}
+
+// loadAdvised and loadArrived give an account credits that its Available includes already. Either may be void.
+func (as *Accounts) loadAdvised(id entry.Account, c advised) {
+	if c.advice != nil {
+		as.shown.advised += c.hash(id)
+		as.cleared.set(id.Number(), c, as.cleared.admit(c.advice, c.withdrawn), table.Now)
+	}
+}
+
+func (as *Accounts) loadArrived(id entry.Account, r arrived) {
+	as.shown = as.shown.plus(as.arrivals.replace(id, arrived{}, r, table.Now))
 }
 
 // Maintain moves new names from memory to the disk. It may run beside anything.
@@ -127,7 +150,10 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 		c.installing.finish(math.MaxInt)
 		c.unshown = c.unshown.plus(c.installing.added)
 	}
-	advised, err := wire.Measure(c.writeAdvised)
+	if err := c.copy.verifyCredits(c.shown.plus(c.unshown)); err != nil {
+		return manifest, nil, err
+	}
+	advised, err := wire.Measure(c.copy.writeAdvised)
 	if err != nil {
 		return manifest, nil, err
 	}
@@ -140,12 +166,38 @@ func (c Checkpoint) Save() (manifest wire.Stream, files []disk.File, err error) 
 	}
 	rows, rowFiles := f.rows.Manifest()
 	before, after := wire.Bytes(wire.Bytes(nil, names), rows), wire.Uint(wire.Uint(nil, c.unshown.accounts), c.unshown.credits)
+	if c.copy.arrivals != nil {
+		after = wire.Uint(wire.Uint(after, c.unshown.advised), c.unshown.arrived)
+	}
 	manifest = wire.Concat(wire.StreamOf(before), advised.WithLength(), wire.StreamOf(after))
 	return manifest, append(files, rowFiles...), disk.SyncDir(f.fs, f.dir)
 }
 
-// Close lets go of the advised credits as they were.
-func (c Checkpoint) Close() { c.folder.accounts.cleared.thaw(&c.copy.advised) }
+// verifyCredits holds the advised and arrived credits against their hashes, since the rows' checks leave them out.
+func (c *Copy) verifyCredits(sums hashes) error {
+	for n, credits := range c.advised.all {
+		sums.advised -= credits.hash(entry.NewAccount(c.home, n))
+	}
+	if c.arrivals == nil {
+		sums.arrived = 0
+	} else {
+		for n, credits := range c.arrivals.all {
+			sums.arrived -= credits.hash(entry.NewAccount(c.home, n))
+		}
+	}
+	if sums.advised|sums.arrived != 0 {
+		return disk.Corruptf("an account's credits have changed in memory")
+	}
+	return nil
+}
+
+// Close lets go of the advised and arrived credits as they were.
+func (c Checkpoint) Close() {
+	as := c.folder.accounts
+	if as.cleared.thaw(&c.copy.advised); c.copy.arrivals != nil {
+		as.arrivals.thaw(*c.copy.arrivals)
+	}
+}
 
 // Release deletes the files that only older checkpoints needed. Call it once the last manifest is durable.
 func (f *Folder) Release() error {

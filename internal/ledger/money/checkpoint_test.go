@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -28,6 +29,7 @@ type plain struct {
 type bank struct {
 	*testing.T
 	*Accounts
+	format formats.Format
 	fs     *vfs.MemFS
 	folder *Folder
 	random *rand.Rand
@@ -35,8 +37,10 @@ type bank struct {
 	want   map[entry.Account]plain
 }
 
-func newBank(t *testing.T) *bank {
-	b := &bank{T: t, fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), want: map[entry.Account]plain{}}
+func newBank(t *testing.T) *bank { return newBankIn(t, formats.V6) }
+
+func newBankIn(t *testing.T, format formats.Format) *bank {
+	b := &bank{T: t, format: format, fs: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), want: map[entry.Account]plain{}}
 	b.Accounts, b.folder = b.load(b.fs, nil)
 	return b
 }
@@ -51,6 +55,7 @@ func (b *bank) load(fs vfs.FS, manifest []byte) (*Accounts, *Folder) {
 	as, rt := New(0), loop.NewReal()
 	b.Cleanup(rt.Stop)
 	as.Parallel = rt.Parallel
+	as.Format.Set(b.format)
 	folder, err := OpenFolder(as, fs, "/accounts", b.random.Uint64(), 2, manifest)
 	b.must(err)
 	return as, folder
@@ -86,8 +91,8 @@ func (b *bank) step(ids []entry.Account) {
 		}
 		b.want[id] = p
 	}
-	b.PendAll(pended)
-	b.Settle(settled)
+	b.PendAll(history.MovesOf(pended...))
+	b.Settle(history.MovesOf(settled...))
 	b.Hash()
 }
 

@@ -26,14 +26,15 @@ type verdictShare struct {
 	short entry.Account
 }
 
-// News reports whether the verdict ends or refutes any advice.
+// News reports whether the verdict ends any advice.
 func (v *Verdict) News() bool {
 	return slices.ContainsFunc(v.shares, func(s verdictShare) bool { return s.ended != 0 })
 }
 
-// Judge gives the work of holding the advices up to reached against the final credits. All up to that stamp must have been settled.
+// Judge gives the work of holding the advices up to Reached against the final credits.
 // The work needs no lock. No advised, arrived or final credit may change until its result has been passed to End.
-func (as *Accounts) Judge(reached entry.Stamp) func() Verdict {
+func (as *Accounts) Judge() func() Verdict {
+	reached := as.Reached
 	if oldest := as.cleared.oldest; oldest == 0 || oldest > reached {
 		return func() Verdict { return Verdict{reached: reached} }
 	}
@@ -64,6 +65,8 @@ func (as *Accounts) judge(reached entry.Stamp, high map[entry.Account]words, sha
 			s.short = cmp.Or(s.short, id)
 			return int64(through), true
 		}
+		row, _ := as.table.stored.Lookup(id)
+		as.unsaved.Set(row)
 		s.ended += c.hash(id)
 		return 0, false
 	})
@@ -77,6 +80,7 @@ func (as *Accounts) judge(reached entry.Stamp, high map[entry.Account]words, sha
 // End ends the advices that the final history has borne out. It gives the lowest account, if any, whose final credits fall short of its advice.
 func (as *Accounts) End(v *Verdict) (short entry.Account, by *advice.Header) {
 	cl, lowest := &as.cleared, int64(math.MaxInt64)
+	as.Reached = 0
 	for _, s := range v.shares {
 		cl.rows.Adopt(s.rows)
 		cl.extras.Adopt(s.extras)
@@ -96,9 +100,4 @@ func (as *Accounts) End(v *Verdict) (short entry.Account, by *advice.Header) {
 		as.Relied = nil
 	}
 	return 0, nil
-}
-
-// Confirm is Judge and End at once.
-func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
-	return as.End(new(as.Judge(reached)()))
 }

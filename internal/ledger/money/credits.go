@@ -96,5 +96,7 @@ func (as *Accounts) CountCredits(flows []history.Flow) {
 	}
 }
 
-// CreditsHash is to the final and the advised credits what Hash is to the accounts.
-func (as *Accounts) CreditsHash() uint64 { return as.shown.credits + as.shown.advised }
+// CreditsHash is the sum of the hashes of the credits that Hash and ArrivedHash leave out.
+func (as *Accounts) CreditsHash() uint64 {
+	return as.shown.credits + as.shown.advised + as.shown.arrived - as.ArrivedHash()
+}

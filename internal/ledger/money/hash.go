@@ -151,6 +151,10 @@ func (as *Accounts) FollowFormat() {
 	for _, sum := range shares {
 		as.shown = as.shown.plus(sum)
 	}
+	// Earlier checkpoints have saved these apart from the rows.
+	as.eachAdvised(func(id entry.Account, _ advised) { as.change(id) })
+	as.eachArrived(func(id entry.Account, _ arrived) { as.change(id) })
+	as.Hash()
 }
 
 // parity is the row's check. It covers the place of the name, which differs between replicas and so is in no hash.

@@ -66,7 +66,7 @@ func (as *Accounts) prepare(moves *history.Moves, final bool) (all Prepared) {
 	return all
 }
 
-// PrepareArrived is Arrive for Install to carry out, from format 7 on. The credits must be in order of account. It needs no lock.
+// PrepareArrived is Arrive for Install to carry out, from format 7 on. It needs no lock.
 func (as *Accounts) PrepareArrived(credits []advice.Credit) Prepared {
 	return as.prepareCredits(nil, credits)
 }
@@ -74,14 +74,25 @@ func (as *Accounts) PrepareArrived(credits []advice.Credit) Prepared {
 func (as *Accounts) prepareCredits(h *advice.Header, credits []advice.Credit) (p Prepared) {
 	as.table.growing.RLock()
 	defer as.table.growing.RUnlock()
-	start := 0
-	for i, credit := range credits {
+	if len(credits) == 0 {
+		return p
+	}
+	var ends [history.Shards]int
+	for _, credit := range credits {
+		ends[history.ShardOf(credit.Account)]++
 		if p.standIn += hashTotal(credit.Account, credit.Total); !as.table.stored.Has(credit.Account) {
 			p.absent = append(p.absent, credit.Account)
 		}
-		if i+1 == len(credits) || history.ShardOf(credits[i+1].Account) != history.ShardOf(credit.Account) {
-			p.runs, start = append(p.runs, creditRun{credits: credits[start : i+1], advice: h}), i+1
+	}
+	sorted, start := make([]advice.Credit, len(credits)), 0
+	for shard, n := range ends {
+		if ends[shard] = start; n > 0 {
+			p.runs, start = append(p.runs, creditRun{credits: sorted[start : start+n], advice: h}), start+n
 		}
+	}
+	for _, credit := range credits {
+		end := &ends[history.ShardOf(credit.Account)]
+		sorted[*end], *end = credit, *end+1
 	}
 	return p
 }

@@ -2,6 +2,7 @@ package money
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -17,18 +19,20 @@ import (
 type seen struct {
 	available, final entry.Amount
 	sums
+	ahead Ahead
 }
 
-// playInstalls makes the same steps, payments and reads whenever the rows are reached. It calls begun after each Install.
-// It gives the hashes after every command, and what every read saw.
-func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []hashes, reads []seen) {
+// playInstalls makes the same steps, payments and reads whenever the rows are reached. It calls begun after each Install. Unless the credits
+// of format 7 are deferred, they are given at once. It gives the hashes after every command, and what every read saw.
+func playInstalls(b *bank, lock sync.Locker, deferred bool, begun func(step int)) (digests []hashes, reads []seen) {
 	random := rand.New(rand.NewPCG(3, 4))
 	total := func() entry.Total { return entry.Total{Lo: random.Uint64() >> random.IntN(64)} } // some sums pass 64 bits
 	account := func(n int) entry.Account { return entry.NewAccount(entry.Outpost(n%2), uint32(1+n*20)) }
 	flows := func(accounts int) (some []history.Flow) {
 		for n := random.IntN(3); n < accounts; n += 1 + random.IntN(2) {
-			f := history.Flow{Account: account(n), Out: total(), RemoteIn: total()}
-			f.In = f.RemoteIn.Plus(total())
+			f := history.Flow{Account: account(n), RemoteIn: total()}
+			f.Out = f.RemoteIn.Plus(total())
+			f.In = f.Out.Plus(entry.Total{Lo: random.Uint64N(1000)})
 			some = append(some, f)
 		}
 		return some
@@ -39,11 +43,33 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 		do()
 		digests = append(digests, hashes{accounts: b.Hash(), credits: b.CreditsHash()})
 	}
+	var last []history.Flow
 	for step := range 6 {
 		accounts := 20_000 + 8000*step // so that each step names new ones
-		pending, final := b.PreparePending(flows(accounts)), b.PrepareFinal(flows(accounts))
+		fresh, h := flows(accounts), &advice.Header{Through: entry.Stamp(10 + step), Counts: make([]entry.Number, 2)}
+		var arrived, advised []advice.Credit
+		for _, f := range fresh {
+			if f.Account.Home() == 0 && b.linear && random.IntN(3) == 0 {
+				arrived = append(arrived, advice.Credit{Account: f.Account, Total: f.RemoteIn})
+			}
+			if f.Account.Home() == 0 && b.linear && random.IntN(3) == 0 {
+				advised = append(advised, advice.Credit{Account: f.Account, Total: b.FinalCredit(f.Account).Plus(f.RemoteIn)})
+			}
+		}
+		b.Reached = h.Through - 2
+		verdict := b.Judge()()
+		parts := []Prepared{b.PreparePending(history.MovesOf(fresh...)), b.PrepareFinal(history.MovesOf(last...))}
+		last = fresh
 		command(func() {
-			b.Install(pending, final)
+			if b.End(&verdict); deferred {
+				plain, special := b.Sifter().Sift(h, advised)
+				b.Clear(h, special)
+				parts = append(parts, b.PrepareArrived(arrived), b.PrepareAdvised(h, plain))
+			} else {
+				b.Arrive(arrived)
+				b.Clear(h, b.News(advised))
+			}
+			b.Install(parts...)
 			begun(step)
 		})
 		var ids []entry.Account // as a step reads them: shard by shard, whatever their homes
@@ -61,12 +87,14 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 		for range 30 {
 			from, to := account(2*random.IntN(accounts/2)), account(random.IntN(2*accounts))
 			command(func() {
-				if b.PendAndBook(&entry.Entry{Kind: entry.Payment, From: from, To: to, Amount: 5}); step >= 3 {
+				e := &entry.Entry{Kind: entry.Payment, From: from, To: to, Amount: 5}
+				b.Pend(e)
+				if b.Book(e); step >= 3 {
 					b.Clear(&advice.Header{Through: 9, Counts: make([]entry.Number, 2)}, []advice.Credit{{Account: from, Total: b.FinalCredit(from).Plus(total())}})
 				}
 				for _, id := range []entry.Account{from, to, account(random.IntN(accounts))} {
 					if a := b.table.Find(id); a != nil {
-						reads = append(reads, seen{a.Available, a.Final, b.sumsOf(id)})
+						reads = append(reads, seen{a.Available, a.Final, b.sumsOf(id), b.Ahead(id)})
 					}
 				}
 			})
@@ -81,11 +109,20 @@ func playInstalls(b *bank, lock sync.Locker, begun func(step int)) (digests []ha
 
 func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 	longtest.Slow(t)
+	for _, format := range []formats.Format{formats.V6, formats.V7} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			tryEveryTiming(t, format)
+		})
+	}
+}
+
+func tryEveryTiming(t *testing.T, format formats.Format) {
 	var lock sync.Mutex
 	var background sync.WaitGroup
-	exact, eager := newBank(t), newBank(t)
-	exactDigests, wantReads := playInstalls(exact, &lock, func(int) { exact.Complete() })
-	wantDigests, _ := playInstalls(eager, &lock, func(int) { eager.Finish() })
+	exact, eager := newBankIn(t, format), newBankIn(t, format)
+	exactDigests, wantReads := playInstalls(exact, &lock, false, func(int) { exact.Complete() })
+	wantDigests, _ := playInstalls(eager, &lock, true, func(int) { eager.Finish() })
 	if last := len(wantDigests) - 1; wantDigests[last] != exactDigests[last] {
 		t.Errorf("once they are complete the hashes are %x, want %x", wantDigests[last], exactDigests[last])
 	}
@@ -93,11 +130,12 @@ func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 		"only when they are asked for": func(*bank, int) {},
 		"in the background":            func(b *bank, _ int) { background.Go(b.Finish) },
 		"beside a checkpoint's writer": func(b *bank, step int) {
-			if background.Go(b.Finish); step == 1 {
-				want, checkpoint := b.Hash(), b.folder.Checkpoint()
+			defer background.Go(b.Finish)
+			if step == 3 {
+				want, checkpoint := [2]uint64{b.Hash(), b.CreditsHash()}, b.folder.Checkpoint()
 				background.Go(func() {
 					manifest, _, err := saveWhole(checkpoint)
-					if loaded, _ := b.load(b.fs, manifest); err != nil || loaded.Hash() != want {
+					if loaded, _ := b.load(b.fs, manifest); err != nil || [2]uint64{loaded.Hash(), loaded.CreditsHash()} != want {
 						t.Errorf("later steps have changed a checkpoint: %v", err)
 					}
 				})
@@ -109,8 +147,8 @@ func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 			b.Accounts, b.folder = b.load(b.fs, manifest)
 		},
 	} {
-		b := newBank(t)
-		digests, reads := playInstalls(b, &lock, func(step int) { begun(b, step) })
+		b := newBankIn(t, format)
+		digests, reads := playInstalls(b, &lock, true, func(step int) { begun(b, step) })
 		background.Wait()
 		for i := range digests {
 			if digests[i] != wantDigests[i] {
@@ -125,11 +163,19 @@ func TestNobodyCanTellWhenAStepReachesTheRows(t *testing.T) {
 	}
 }
 
-func TestAWrongFlowShowsInTheHashAtOnce(t *testing.T) {
+func TestAWrongMoveShowsInTheHashAtOnce(t *testing.T) {
+	for _, format := range []formats.Format{formats.V6, formats.V7} {
+		tryWrongMoves(t, format)
+	}
+}
+
+func tryWrongMoves(t *testing.T, format formats.Format) {
 	right := history.Flow{Account: entry.NewAccount(1, 1), In: entry.Total{Lo: 5}}
 	hash := func(pending, final []history.Flow) uint64 {
 		as := New(0)
-		as.Install(as.PreparePending(pending), as.PrepareFinal(final))
+		as.Format.Set(format)
+		as.FollowFormat()
+		as.Install(as.PreparePending(history.MovesOf(pending...)), as.PrepareFinal(history.MovesOf(final...)))
 		return as.Hash()
 	}
 	want := hash(nil, []history.Flow{right})
@@ -139,7 +185,8 @@ func TestAWrongFlowShowsInTheHashAtOnce(t *testing.T) {
 		{Account: right.Account, In: right.In, RemoteIn: right.In},
 		{Account: right.Account, In: entry.Total{Hi: 1, Lo: 5}},
 	} {
-		if hash(nil, []history.Flow{wrong}) == want {
+		// In format 7 a high word shows only at the next step, since a replica that sums its moves first has other high words than one that doesn't.
+		if (format < formats.V7 || wrong.In.Hi == 0) && hash(nil, []history.Flow{wrong}) == want {
 			t.Errorf("%+v passes for %+v", wrong, right)
 		}
 	}

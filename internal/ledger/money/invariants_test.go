@@ -17,7 +17,7 @@ func TestMoneyThatIsNotThereStopsTheReplica(t *testing.T) {
 			if pends {
 				as.Pend(&e)
 			}
-			as.Settle(flows(e))
+			as.Settle(moves(e))
 		}
 	}
 	deposit := entry.Entry{Kind: entry.Deposit, To: remote, Amount: 5}

@@ -36,6 +36,8 @@ func flows(entries ...entry.Entry) []history.Flow {
 	return sums.Take()
 }
 
+func moves(entries ...entry.Entry) *history.Moves { return history.MovesOf(flows(entries...)...) }
+
 func check(t *testing.T, as *money.Accounts, what string, e entry.Entry, want money.Refusal) {
 	t.Helper()
 	terms := money.Terms{Stamp: e.Stamp, CheckPayee: func(*money.Account) money.Refusal { return 0 }}
@@ -65,7 +67,7 @@ func TestADebitAndALocalCreditCountAtOnce(t *testing.T) {
 	book(as, payment(payer, payee, 60))
 	check(t, as, "spending it twice", payment(payer, remote, 41), money.InsufficientFunds)
 	check(t, as, "spending the credit", payment(payee, remote, 60), 0)
-	as.Settle(flows(payment(payer, payee, 60)))
+	as.Settle(moves(payment(payer, payee, 60)))
 	check(t, as, "counting it again once final", payment(payee, remote, 61), money.InsufficientFunds)
 }
 
@@ -73,7 +75,7 @@ func TestARemoteCreditIsSpendableOnlyWhileFinal(t *testing.T) {
 	as, credit := newAccounts(), payment(remote, payee, 30)
 	as.Pend(&credit)
 	check(t, as, "pending", payment(payee, payer, 1), money.InsufficientFunds)
-	as.Settle(flows(credit))
+	as.Settle(moves(credit))
 	check(t, as, "final", payment(payee, payer, 30), 0)
 	as.Unsettle(flows(credit))
 	check(t, as, "pending again", payment(payee, payer, 1), money.InsufficientFunds)

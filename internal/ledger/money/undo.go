@@ -19,6 +19,9 @@ func (as *Accounts) Unpend(e *entry.Entry) {
 
 // Unsettle undoes Settle.
 func (as *Accounts) Unsettle(flows []history.Flow) {
+	if len(flows) > 0 {
+		as.Reached = 0
+	}
 	for i := range flows {
 		f := &flows[i]
 		a := as.addPending(f.Account, f.In, f.Out)

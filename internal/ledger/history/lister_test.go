@@ -12,12 +12,13 @@ import (
 func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	account := func() entry.Account { return entry.NewAccount(entry.Outpost(rng.IntN(3)), rng.Uint32N(40)*1000) }
-	var fs Flows
+	var fs listing
 	for round := range 10 {
 		if round == 5 {
-			fs = Flows{}
+			fs = listing{}
 			fs.Begin(book{many: true}, nil)
 		}
+		var plain Flows
 		want, got := map[entry.Account]Flow{}, map[entry.Account]Flow{}
 		add := func(sums map[entry.Account]Flow, f Flow) {
 			if old := sums[f.Account]; !f.Account.None() {
@@ -27,6 +28,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 		for range 1000 {
 			e := entry.Entry{From: account(), To: account(), Amount: entry.Amount(rng.Int64N(math.MaxInt64))}
 			fs.Add(0, []entry.Entry{e})
+			plain.Add(0, []entry.Entry{e})
 			credit := Flow{Account: e.To, In: entry.Total{Lo: uint64(e.Amount)}}
 			if !e.From.None() && e.From.Home() != e.To.Home() {
 				credit.RemoteIn = credit.In
@@ -40,12 +42,17 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
+		for _, f := range plain.Take() {
+			if f != want[f.Account] {
+				t.Fatalf("Flows gives %v, want %v", f, want[f.Account])
+			}
+		}
 	}
 }
 
 func TestSparseAccountsTakeFewRows(t *testing.T) {
 	const accounts = 50_000
-	var fs Flows
+	var fs listing
 	account := func(i int) entry.Account { return entry.NewAccount(entry.Outpost(i%2), uint32(1+i*1000)) }
 	for range 2 {
 		for i := range accounts {
@@ -80,7 +87,7 @@ func TestOverdraftStopsTheHistory(t *testing.T) {
 }
 
 func TestHighNumbersAtManyOutpostsTakeLittleMemory(t *testing.T) {
-	var fs Flows
+	var fs listing
 	want := map[entry.Account]entry.Amount{}
 	for _, number := range []uint32{entry.MaxAccountNumber / 3, entry.MaxAccountNumber, 1, entry.MaxAccountNumber - 1, entry.MaxAccountNumber / 3} {
 		for home := range entry.Outpost(entry.MaxOutposts) {
@@ -105,7 +112,7 @@ func TestHighNumbersAtManyOutpostsTakeLittleMemory(t *testing.T) {
 }
 
 func TestFlowsGiveBackTheMemoryOfLargeSteps(t *testing.T) {
-	var fs Flows
+	var fs listing
 	fs.Begin(book{many: true}, nil)
 	step := func(payments uint32) {
 		for i := range payments {

@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/ledger/part"
 )
 
-// SumsPart puts the arrived credits of the outpost's own accounts in snapshots and digests.
+// SumsPart puts the arrived credits of the outpost's own accounts in snapshots and digests, before format 7.
 var SumsPart = part.Define[Sums, struct{}]("arrived")
 
 // Sums stands for the arrived credits, which the accounts keep. Accounts is nil where a snapshot is only surveyed.

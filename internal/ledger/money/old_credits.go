@@ -6,25 +6,24 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/base/wire"
 )
 
-func appendTotal(buf []byte, t entry.Total) []byte { return wire.Uint(wire.Uint(buf, t.Hi), t.Lo) }
-
-func readTotal(r *wire.Reader) entry.Total { return entry.Total{Hi: r.Uint(), Lo: r.Uint()} }
+// Before format 7, every snapshot has all the advised and arrived credits, apart from the rows. The arrived ones are a part of the ledger.
 
 // laterMark comes before an advised account that has later credits. No account has that number.
 const laterMark = 0
 
-// writeAdvised encodes the advised credits. It fails if one is damaged.
-func (c Checkpoint) writeAdvised(w io.Writer) error {
-	var sum uint64
+// writeAdvised encodes the advised credits, unless the rows have them.
+func (c *Copy) writeAdvised(w io.Writer) error {
+	if c.arrivals != nil {
+		return nil
+	}
 	var last *advice.Header
 	var buf []byte
-	for n, a := range c.copy.advised.all {
-		id := entry.NewAccount(c.copy.home, n)
-		if buf, sum = buf[:0], sum+a.hash(id); a.later != (entry.Total{}) {
+	for n, a := range c.advised.all {
+		id := entry.NewAccount(c.home, n)
+		if buf = buf[:0]; a.later != (entry.Total{}) {
 			buf = appendTotal(append(buf, laterMark), a.later)
 		}
 		buf = wire.Bool(appendTotal(wire.Uint(buf, id), a.total), a.withdrawn)
@@ -35,10 +34,7 @@ func (c Checkpoint) writeAdvised(w io.Writer) error {
 			return err
 		}
 	}
-	if sum == c.shown.advised+c.unshown.advised {
-		return nil
-	}
-	return disk.Corruptf("an account's credits have changed in memory")
+	return nil
 }
 
 func (as *Accounts) readAdvised(data []byte, founders int) error {
@@ -58,14 +54,18 @@ func (as *Accounts) readAdvised(data []byte, founders int) error {
 			r.Fail()
 			break
 		}
-		as.shown.advised += a.hash(id) - as.cleared.get(id.Number()).hash(id)
-		as.cleared.set(id.Number(), a, as.cleared.admit(last, a.withdrawn), table.Now)
+		as.loadAdvised(id, a)
 	}
 	return r.Err()
 }
 
-// ArrivedHash is the sum of the hashes of the arrived credits.
-func (as *Accounts) ArrivedHash() uint64 { return as.shown.arrived }
+// ArrivedHash is the sum of the hashes of the arrived credits, or 0 once the rows have them.
+func (as *Accounts) ArrivedHash() uint64 {
+	if as.linear {
+		return 0
+	}
+	return as.shown.arrived
+}
 
 // FreezeArrived captures the arrived credits. write encodes them, beside later commands, until thaw. The
 // encoding begins with the hash, so that LoadArrived finds a sum that has changed in memory.
@@ -89,8 +89,7 @@ func (as *Accounts) LoadArrived(data []byte) error {
 	r := wire.Reader{Rest: data}
 	hash := r.Uint()
 	for len(r.Rest) > 0 {
-		id := entry.Account(r.Uint())
-		as.shown = as.shown.plus(as.arrivals.replace(id, as.arrivals.get(id.Number()), arrived{readTotal(&r), readTotal(&r)}, table.Now))
+		as.loadArrived(entry.Account(r.Uint()), arrived{readTotal(&r), readTotal(&r)})
 	}
 	if r.Err() != nil || as.shown.arrived != hash {
 		return disk.Corruptf("the arrived credits don't match their hash")
