@@ -47,14 +47,10 @@ type keeper struct {
 	uncounted time.Duration
 
 	// The keeper's loop owns these.
-	store       *kept.Store
-	sheaves     *sheaf.Store
-	sheafBuffer []byte
-	// sheavesClosing is the closing under which the sheaves came, once one has been seen.
-	sheavesClosing uint64
-	sheavesSeen    bool
-	spare          arrivals
-	heldAt         time.Duration // when a group was last found to be committed
+	store   *kept.Store
+	sheaves thresher
+	spare   arrivals
+	heldAt  time.Duration // when a group was last found to be committed
 }
 
 // keeperView is what the control loop last showed the keeper.
@@ -139,7 +135,7 @@ func (k *keeper) work() {
 	}
 	if k.store == nil {
 		k.store = kept.Open(k.FS, k.Dir, k.Options.Memory, now)
-		k.sheaves = sheaf.Open(k.FS, k.sheafDir("in"), now)
+		k.sheaves = thresher{Store: sheaf.Open(k.FS, k.sheafDir("in"), now), closing: view.closings.ID(), memory: k.Options.Memory.Share(memory.Rebuilding)}
 	}
 	useless := view.useless
 	k.store.Drop(func(g *kept.Group) bool {
@@ -171,7 +167,13 @@ func (k *keeper) work() {
 	k.spare = a.emptied()
 	k.flush(now)
 	k.waiting.Add(-int64(a.bytes))
-	sheaves := k.tendSheaves(view, now)
+	sheaves, stepped, err := k.sheaves.work(k.store, view, now)
+	if err != nil {
+		k.warn("a sheaf could not be decoded, so more must be sent", "err", err)
+	}
+	if stepped {
+		k.wake()
+	}
 	if !k.handing.Load() && k.inbox.hasRoom() {
 		k.handOn(view, now)
 	}

@@ -259,7 +259,9 @@ func (r *repairLane) enqueue(st *pace.Job, g *sentGroup, choice policy.Choice, f
 		r.feed(r.now())
 	}
 	r.countRun(g, choice, +1)
-	if xhook != nil { xhook(r, g, choice, st.Shards()) } // XXX
+	if xhook != nil {
+		xhook(r, g, choice, st.Shards())
+	} // XXX
 	r.share(g, choice.Reason, st.Shards())
 	r.shareWithSheaf(g, st.Shards())
 	if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt

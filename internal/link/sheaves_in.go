@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/group"
@@ -63,41 +64,48 @@ func (h members) Give(m group.Name, shardSize int, data []byte) {
 	}
 }
 
-// tendSheaves drops the piles that are of no more use, and has the leader take a step with one that is whole. It returns what reports say of them.
-func (k *keeper) tendSheaves(view *keeperView, now time.Duration) (progress []sheafProgress) {
-	restored := view.closings.ID() != k.sheavesClosing && k.sheavesSeen
-	k.sheavesClosing, k.sheavesSeen = view.closings.ID(), true
-	k.sheaves.Drop(func(p *sheaf.Pile) bool {
+// thresher is a replica's end of all sheaves. It belongs to the keeper's loop.
+type thresher struct {
+	*sheaf.Store
+	buffer  []byte
+	closing uint64 // under which the piles came
+	memory  *memory.Share
+}
+
+// work drops the piles that are of no more use, and has the leader take a step with one that is whole. It
+// returns what reports say of the piles, and whether it took a step, after which another is due.
+func (t *thresher) work(groups *kept.Store, view *keeperView, now time.Duration) (progress []sheafProgress, stepped bool, err error) {
+	restored := view.closings.ID() != t.closing
+	t.closing = view.closings.ID()
+	t.Drop(func(p *sheaf.Pile) bool {
 		if p.Sheaf == nil {
 			return now-p.Touched > listPatience
 		}
 		return restored || !slices.ContainsFunc(p.Sheaf.Members, func(m group.Name) bool { return !view.useless(m.Cell) })
 	})
-	h, next := members{k.store, view, &k.sheafBuffer, now}, k.sheaves.Decoding()
-	for _, p := range k.sheaves.Piles {
-		if p.Sheaf != nil {
-			whole := p.Whole(h)
-			progress = append(progress, sheafProgress{p.Sheaf.Hash, p.Parity, whole, p.Sheaf.Entries(len(view.entries)), float64(p.Sheaf.Size()) / float64(p.Sheaf.Shards)})
-			if whole && next == nil && slices.ContainsFunc(p.Sheaf.Members, func(m group.Name) bool { n, _ := h.Has(m, p.Sheaf.ShardSize); return n < m.Shards }) {
+	h, next := members{groups, view, &t.buffer, now}, t.Decoding()
+	for _, p := range t.Piles {
+		if s := p.Sheaf; s != nil {
+			whole, needed := p.Whole(h)
+			progress = append(progress, sheafProgress{s.Hash, p.Parity, whole, s.Entries(len(view.entries)), float64(s.Size()) / float64(s.Shards)})
+			if whole && needed && next == nil {
 				next = p
 			}
 		}
 	}
 	waiting := 0
-	for _, g := range k.store.Groups {
+	for _, g := range groups.Groups {
 		if g.Lacks == 0 && g.Handed == 0 {
 			waiting++
 		}
 	}
-	if next == nil || !view.leading {
-		k.sheafBuffer = nil
-	} else if !next.Giving() || waiting < sheafLead {
-		if err := k.sheaves.Decode(next, h); err != nil {
-			k.warn("a sheaf could not be decoded, so more must be sent", "err", err)
-		}
-		k.wake()
+	if stepped = next != nil && view.leading && (!next.Giving() || waiting < sheafLead); stepped {
+		err = t.Decode(next, h)
+	} else {
+		t.buffer = nil
 	}
-	return progress
+	t.memory.Hold(t.Memory() + int64(cap(t.buffer)))
+	return progress, stepped, err
 }
 
 // sheafProgress is what a report says of a sheaf that its outpost has some parity of.

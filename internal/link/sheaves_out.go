@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,7 +29,8 @@ const (
 	// Replacing it just before the link returns wastes its parity, and what it leaves out goes in groups.
 	sheafGrowth, sheafLaps = 64, 2
 	// The groups outside a sheaf get outsideShare times their part of the link, since another link may be doing half of the sheaf's work.
-	outsideShare = 4
+	// They get at least leastOutside, since what is still fresh must wait for the next lap.
+	outsideShare, leastOutside = 3, 0.01
 )
 
 // sentSheaf is a link's sheaf. The control loop owns all but maker, which is the build loop's.
@@ -44,7 +46,7 @@ type sentSheaf struct {
 	// outside is the shards that the backlog's other groups lack, and owed is how many they may be sent now.
 	outside int
 	owed    float64
-	lap int // policy.Restarts at the last plan
+	lap     int // policy.Restarts at the last plan
 }
 
 func (s *sentSheaf) covers(g *sentGroup) bool {
@@ -60,6 +62,7 @@ func (r *repairLane) planSheaf() {
 		for _, g := range r.backlog.groups {
 			if g.inLap = g.inLap || newLap && !g.Fresh; g.inLap && !s.covers(g) {
 				s.outside += g.Lacks + marginShards*2
+				g.Urgent = g.Urgent && (g.Fresh || !g.outranked || !r.outlook.Silent) // a lap would send it twice
 			}
 		}
 		if far := r.far(); far != nil && s.made != nil {
@@ -101,7 +104,7 @@ func (r *repairLane) begunSheaf() (entries []spans.Set) {
 
 // sheafEntries is the whole blocks of the backlog's oldest groups, as far as they fit a sheaf with room for wrong estimates.
 func (r *repairLane) sheafEntries() []spans.Set {
-	groups := slices.SortedStableFunc(slices.Values(r.backlog.groups), func(a, b *sentGroup) int { return order{stamp: a.order.stamp}.compare(order{stamp: b.order.stamp}) })
+	groups := slices.SortedStableFunc(slices.Values(r.backlog.groups), func(a, b *sentGroup) int { return cmp.Compare(a.order.stamp, b.order.stamp) })
 	entries, shards, count := make([]spans.Set, len(r.in)), 0.0, 0
 	for _, g := range groups {
 		if g.Fresh || g.plain || g.cell.Partial() {
@@ -145,9 +148,11 @@ func (r *repairLane) wantSheaf(now time.Duration) {
 		return
 	}
 	// Members that are about as old are given out together, so that the far end can use them as they come.
-	slices.SortStableFunc(cells, func(a, b group.Cell) int {
-		return int(float64(a.Entries().First-s.entries[a.Stream][0].First)*1e6/float64(s.entries[a.Stream].Size())) - int(float64(b.Entries().First-s.entries[b.Stream][0].First)*1e6/float64(s.entries[b.Stream].Size()))
-	})
+	age := func(c group.Cell) uint64 {
+		set := s.entries[c.Stream]
+		return uint64(set.UpTo(c.Entries().First).Size()) << 16 / uint64(set.Size())
+	}
+	slices.SortStableFunc(cells, func(a, b group.Cell) int { return cmp.Compare(age(a), age(b)) })
 	dir := r.FS.PathJoin(r.sheafDir("out"), fmt.Sprint(r.link.To))
 	s.maker, r.sheaf = sheaf.NewMaker(r.FS, dir, cells, group.Elsewhere(r.part, r.Runtime.Uint64())), s
 	r.makeSheaf(s)
@@ -235,7 +240,7 @@ func (r *repairLane) shareWithSheaf(g *sentGroup, shards int) {
 	case s == nil || s.made == nil:
 	case g == nil:
 		s.sent += shards
-		s.owed = min(s.owed+outsideShare*float64(shards)*float64(s.outside)/float64(s.made.Shards), float64(maxRun))
+		s.owed = min(s.owed+float64(shards)*max(outsideShare*float64(s.outside)/float64(s.made.Shards), leastOutside), float64(maxRun))
 	case !g.Fresh && !g.sheaved && !g.cell.Parcels:
 		s.owed = max(s.owed, 0) - float64(shards)
 	}

@@ -7,14 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 func TestX(t *testing.T) {
@@ -63,16 +63,23 @@ func TestX(t *testing.T) {
 				if os.Getenv("TRACE") != "" {
 					during := c.during
 					c.during = func(w *world) {
-						if during != nil { during(w) }
+						if during != nil {
+							during(w)
+						}
 						counts := map[string]int{}
 						xhook = func(r *repairLane, g *sentGroup, c policy.Choice, n int) {
-							if r.link.To != mars { return }
+							if r.link.To != mars {
+								return
+							}
 							k := "sheaf"
 							switch {
 							case g == nil:
-							case g.Fresh: k = "fresh"
-							case g.sheaved: k = "member"
-							default: k = "plain"
+							case g.Fresh:
+								k = "fresh"
+							case g.sheaved:
+								k = "member"
+							default:
+								k = "plain"
 							}
 							counts[fmt.Sprint(r.Home, k, c.Reason)] += n
 						}
@@ -83,9 +90,14 @@ func TestX(t *testing.T) {
 							k := w.outposts[mars].leader.keeper
 							var piles []string
 							for _, p := range k.sheaves.Piles {
-								if p.Sheaf == nil { continue }
+								if p.Sheaf == nil {
+									continue
+								}
 								lack := 0
-								for _, m := range p.Sheaf.Members { n, _ := (members{k.store, k.view.Load(), nil, 0}).Has(m, p.Sheaf.ShardSize); lack += m.Shards-n }
+								for _, m := range p.Sheaf.Members {
+									n, _ := (members{k.store, k.view.Load(), nil, 0}).Has(m, p.Sheaf.ShardSize)
+									lack += m.Shards - n
+								}
 								piles = append(piles, fmt.Sprint(p.Parity, "/", lack, "/", p.Sheaf.Shards))
 							}
 							var st []string
@@ -93,12 +105,14 @@ func TestX(t *testing.T) {
 								for _, s := range w.outposts[o].leader.out {
 									if s.link.To == mars {
 										x := fmt.Sprint(s.state, " R", s.repair.backlog.policy.Restarts, " g", len(s.repair.backlog.groups), " b", s.repair.backlog.bulk, " L", s.paced.Sent[0].Load()/1428)
-										if h := s.repair.sheaf; h != nil && h.made != nil { x += fmt.Sprint(" S", h.made.Shards, " out", h.outside) }
+										if h := s.repair.sheaf; h != nil && h.made != nil {
+											x += fmt.Sprint(" S", h.made.Shards, " out", h.outside)
+										}
 										st = append(st, x)
 									}
 								}
 							}
-							fmt.Println(int((w.now()-t0).Minutes()), counts, st, "mars", len(k.store.Groups), gaps(w), piles)
+							fmt.Println(int((w.now() - t0).Minutes()), counts, st, "mars", len(k.store.Groups), gaps(w), piles)
 							clear(counts)
 						}
 						each()
@@ -128,8 +142,14 @@ func TestN(t *testing.T) {
 			var ratios, lags, stills []float64
 			var mu sync.Mutex
 			t.Cleanup(func() {
-				slices.Sort(ratios); slices.Sort(stills)
-				mean := func(x []float64) (m float64) { for _, v := range x { m += v / float64(len(x)) }; return m }
+				slices.Sort(ratios)
+				slices.Sort(stills)
+				mean := func(x []float64) (m float64) {
+					for _, v := range x {
+						m += v / float64(len(x))
+					}
+					return m
+				}
 				fmt.Printf("N %-6s %-8s mean %.3f median %.3f worst %.3f lag %.1f still %.0f/%.0f\n", os.Getenv("MODE"), name, mean(ratios), (ratios[len(ratios)/2]+ratios[(len(ratios)-1)/2])/2, ratios[len(ratios)-1], mean(lags), stills[len(stills)/2], stills[len(stills)-1])
 			})
 			for seed := range uint64(max(seeds, 1)) {
@@ -149,7 +169,9 @@ func TestN(t *testing.T) {
 						"loss40": func(w *world) { w.model(earth1, earth2).Weather.Loss, w.model(earth2, earth1).Weather.Loss = 0.4, 0.4 }, "half": func(w *world) { w.setRate(1e6/narrowBy, earth2) }}[name]
 					net := pair(marsLight, 2e6/narrowBy)
 					net.Speed = 1
-					if os.Getenv("SPEED") != "" { net.Speed = 60 }
+					if os.Getenv("SPEED") != "" {
+						net.Speed = 60
+					}
 					for i := range net.Links {
 						net.Links[i].Loss = narrowLoss
 					}

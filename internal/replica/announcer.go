@@ -83,7 +83,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	holdings := &link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
 		Incarnations: a.incarnations(s), Withheld: a.withheld(s), Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
-		Network: a.shown, Details: s.Details,
+		Network: a.shown, Details: s.Details, Sheaves: s.EveryOutpostReads(ledger.Format7),
 	}
 	if a.shown != nil && len(s.Usable) != len(a.shown.Outposts) { // the replica is replaying its log, and has yet to come to the last join
 		holdings = nil

@@ -27,8 +27,6 @@ type Group struct {
 	Fresh bool
 	// Inherited groups have an earlier leader's flights. Those were merged, which hides how short an outage could take them.
 	Inherited bool
-	// Passed groups get nothing in this lap, since a better link is going round them too.
-	Passed bool
 	// Joined starts at 1 for a group that replaces smaller ones in a lap, and so loses what had arrived of those.
 	// It is the share of a copy that is still due to make up for that.
 	Joined float64

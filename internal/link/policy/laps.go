@@ -54,9 +54,7 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 		if p.Repeating() {
 			g.attempts.toppedUpAt = 0
 		}
-		if g.owed = min(g.owed, whole); g.Passed {
-			g.owed, g.lap = 0, 0
-		}
+		g.owed = min(g.owed, whole)
 		backlog, mostOwed = backlog+whole, max(mostOwed, g.owed/max(whole, 1))
 	}
 	later := (math.Ceil(mostOwed*lapSteps) - 1) / lapSteps
@@ -76,7 +74,7 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 
 // perLap is a group's part of a lap. An urgent group is small, so it is the likeliest to fall short by chance, and to be cut otherwise by another sender.
 func (l *Link) perLap(g *Group) float64 {
-	if g.Urgent && l.Extras && false {
+	if g.Urgent && l.Extras {
 		return 2 * l.Whole(g)
 	}
 	return l.Whole(g)

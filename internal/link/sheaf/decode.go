@@ -32,16 +32,16 @@ type decoding struct {
 
 const matrixName = "matrix"
 
-// Whole reports whether the pile has what it takes to give every member.
-func (p *Pile) Whole(h Holder) bool {
+// Whole reports whether the pile has what it takes to give every member, and whether any is still needed.
+func (p *Pile) Whole(h Holder) (whole, needed bool) {
 	s := p.Sheaf
 	if p.decoding != nil || s == nil {
-		return s != nil
+		return s != nil, true
 	}
 	lacking, partly := 0, map[int]func(int) bool{}
 	for i, m := range s.Members {
 		count, which := h.Has(m, s.ShardSize)
-		if p.foreign[i] {
+		if needed = needed || count < m.Shards; p.foreign[i] {
 			count, which = 0, nil
 		}
 		if count < m.Shards {
@@ -49,7 +49,7 @@ func (p *Pile) Whole(h Holder) bool {
 		}
 	}
 	if lacking > p.Parity {
-		return false
+		return false, needed
 	}
 	lacks := make([]int, s.Columns)
 	for i, which := range partly {
@@ -59,7 +59,7 @@ func (p *Pile) Whole(h Holder) bool {
 			}
 		}
 	}
-	return p.makesUp(lacks)
+	return p.makesUp(lacks), needed
 }
 
 func (p *Pile) makesUp(lacks []int) bool {

@@ -14,8 +14,8 @@ import (
 const (
 	// A batch of parity is 1/batchesPerSheaf of the sheaf, and takes one reading of it. Smaller ones cost less disk and more CPU.
 	batchesPerSheaf = 8
-	// One shard in listEvery is a part of the list of members. The list matters only once the parity is nearly enough.
-	listEvery = 1024
+	// One shard in listEvery is a part of the list of members. A few hundred may be all the parity that an outage calls for.
+	listEvery = 256
 )
 
 // DiskBytes is what a Maker needs for a sheaf of some bytes.
@@ -123,9 +123,9 @@ func (m *Maker) Shards(count int, buffer *[]byte) (data []byte, places []group.P
 	s := m.Sheaf
 	data = make([]byte, count*s.ShardSize)
 	for shard := range slices.Chunk(data, s.ShardSize) {
-		if m.sent++; m.sent%min(listEvery, s.Rows/4+2) == 1 {
+		if m.sent++; m.sent%listEvery == 1 {
 			name := s.name(listColumn)
-			part := m.sent / min(listEvery, s.Rows/4+2) % name.Shards
+			part := m.sent / listEvery % name.Shards
 			copy(shard, s.list[part*s.ShardSize:])
 			places = append(places, group.Place{Name: name, Position: part})
 			continue

@@ -149,7 +149,7 @@ func (s *Store) Add(place group.Place, shard []byte, now time.Duration) {
 		}
 		i, s.Piles = len(s.Piles), append(s.Piles, &Pile{hash: place.Hash, shardSize: len(shard)})
 	}
-	if p := s.Piles[i]; p.decoding == nil && !place.Partial() && p.count(place, shard) {
+	if p := s.Piles[i]; !place.Partial() && p.count(place, shard) {
 		record := append(binary.LittleEndian.AppendUint16(place.Append(p.unwritten), uint16(place.Position)), shard...)
 		p.unwritten, p.records, p.Touched = disk.Seal(record, len(p.unwritten)), p.records+1, now
 	}
@@ -183,6 +183,17 @@ func (s *Store) write(p *Pile) error {
 	_, err = f.WriteAt(p.unwritten, int64(p.records)*int64(p.recordSize())-int64(len(p.unwritten)))
 	p.unwritten = p.unwritten[:0]
 	return errors.Join(err, f.Close())
+}
+
+// Memory is about what the piles and the decoding take.
+func (s *Store) Memory() (bytes int64) {
+	for _, p := range s.Piles {
+		bytes += int64(4*p.Parity + len(p.columns)*erasure.Positions/8 + cap(p.unwritten))
+		if d := p.decoding; d != nil {
+			bytes += int64(len(d.known) + 4*group.MaxShards*p.shardSize)
+		}
+	}
+	return bytes
 }
 
 // Bytes is the size of all the parity, with the room that it takes to decode the largest sheaf.
