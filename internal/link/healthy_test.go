@@ -92,10 +92,11 @@ func TestWhatIsSentUnknowinglyDoesNotWaitForTheWholeBacklog(t *testing.T) {
 	atMost(t, "taking all in", a.taken, scale(a.took, 1.02))
 }
 
-func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
+func TestTwoLinksWithNoSheavesTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	c := small
+	c.atStart = func(w *world) { w.noSheaves = true }
 	c.farOnly, c.returning = true, []entry.Outpost{earth1, ceres}
 	// first says whether a link to Mars puts any even and any odd group first, among earth-1's newer ones.
 	first := func(o *outpost) (parities [2]bool) {

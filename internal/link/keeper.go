@@ -136,6 +136,7 @@ func (k *keeper) work() {
 	if k.store == nil {
 		k.store = kept.Open(k.FS, k.Dir, k.Options.Memory, now)
 		k.sheaves = thresher{Store: sheaf.Open(k.FS, k.sheafDir("in"), now), closing: view.closings.ID(), memory: k.Options.Memory.Share(memory.Rebuilding)}
+		_ = k.FS.RemoveAll(k.sheafDir("out")) // an earlier process made them
 	}
 	useless := view.useless
 	k.store.Drop(func(g *kept.Group) bool {

@@ -135,7 +135,6 @@ func Start(c Config) *Links {
 	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: c.SpareDisk, waiting: l.keeper.waiting, failed: func(err error) {
 		l.warn("cannot keep parcels for other outposts on disk, so their details may come late", "err", err)
 	}}
-	l.building.Post(func() { _ = c.FS.RemoveAll(l.sheafDir("out")) }) // an earlier process's
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	l.status.Store(&Status{Network: c.Network})
 	l.openLinks(c.Network)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -99,8 +100,12 @@ func (r *repairLane) sendsTheSame(link int, stream entry.Outpost) bool {
 // them, since that may be slower than stated. A link finishes whatever it has knowingly begun.
 //
 // The best of the long links to one far end takes all, since the others send a sheaf.
+//
+// A link that goes round its backlog in a long silence may come back at any point of the lap. So it makes
+// passes of a light time or more, each over all ages, and what it sent unknowingly is then spread evenly.
 func (r *repairLane) sortGroups() {
 	portions, lapping := map[entry.Outpost]portion{}, r.outlook.Silent && r.backlog.policy.Idled
+	passes := 1 << bits.Len(uint(r.airtime(r.backlog.bulk)/max(r.delay(), longDelay)/2))
 	for _, g := range r.backlog.groups {
 		if g.order.stamp == 0 || !g.Fresh {
 			g.order = order{stamp: stampOf(r.streams, g.cell.Stream, g.cell.Entries().First)}
@@ -114,8 +119,10 @@ func (r *repairLane) sortGroups() {
 			portions[g.cell.Stream] = p
 		}
 		g.taken, g.outranked, g.parityOnly = g.taken && !lapping, p.outranked, p.rivalled && r.long()
-		divided := p.shared || !p.best() || !r.sheavesRead || !r.long()
-		if divided && !g.taken && !p.has(int(block.Of(g.cell.Entries().First))/r.backlog.grid.Most) {
+		cell, divided := int(block.Of(g.cell.Entries().First))/r.backlog.grid.Most, p.shared || !p.best() || !r.sheavesRead || !r.long()
+		if lapping { // with an irrational stride, a pass overlaps each portion by the average and no more
+			g.order.pass = int(math.Mod(float64(cell)*math.Phi, 1) * float64(passes))
+		} else if divided && !g.taken && !p.has(cell) {
 			g.order.pass, g.order.newestFirst = 1, p.joint || !p.best()
 		}
 	}

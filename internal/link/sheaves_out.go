@@ -216,7 +216,8 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 		unsure = unsure || blind && (g.sheaved || s == nil)
 		return s != nil && (g.sheaved && (blind || s.whole) || blind && link.Silent && !g.inLap)
 	})
-	if unsure || c.Reason == policy.Extra {
+	spare := c.Reason == policy.Extra && !g.woven
+	if unsure || spare {
 		r.wantSheaf(now)
 	}
 	parity := policy.Choice{Reason: policy.Extra, Shards: link.Run}
@@ -224,7 +225,7 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 		parity.Reason = policy.Needed
 	}
 	switch {
-	case s == nil || s.made == nil || s.whole || !unsure && c.Reason != policy.Extra:
+	case s == nil || s.made == nil || s.whole || !unsure && !spare:
 		return g, c
 	case g == nil || g.sheaved && c.Reason == policy.Extra:
 		return nil, parity
