@@ -45,7 +45,7 @@ type sentGroup struct {
 	dataAt     time.Duration // when any of its data shards was last sent
 	parityOnly bool          // a better link may be sending its data shards
 	outranked  bool          // a better link may be sending it
-	woven      bool          // it was last needed in a lap that wove all groups, so the far end may have much of its own parity, which is no help to a sheaf
+	woven      bool          // its last lap wove all groups, so the far end may have much of its own parity, which is no help to a sheaf
 	aged       bool          // it has been sent since it was fresh
 	inLap      bool          // it was there when a lap began. At the small share beside a sheaf, new groups would keep a lap from ever ending
 	plain      bool          // its blocks go without a model

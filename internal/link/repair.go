@@ -246,9 +246,6 @@ func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Li
 		return func() {
 			f := g.Sent(choice, link, run.Count, r.now())
 			g.next, g.taken, g.aged = run.First+run.Count, true, !g.Fresh
-			if choice.Reason.Pressing() {
-				g.woven = r.backlog.policy.Repeating() && r.backlog.bulk < link.WholeWeave
-			}
 			r.enqueue(&pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}, g, choice, f)
 		}, err
 	})

@@ -56,28 +56,40 @@ func (s *sentSheaf) covers(g *sentGroup) bool {
 // planSheaf gives up the sheaf if it is of no more use, or if another would be of more, and marks the groups that it covers.
 func (r *repairLane) planSheaf() {
 	if s := r.sheaf; s != nil {
-		laps := &r.backlog.policy.Laps
-		newLap := !laps.Repeating() || s.lap != laps.Restarts
-		s.lap, s.outside, s.whole = laps.Restarts, 0, false
-		for _, g := range r.backlog.groups {
-			if g.inLap = g.inLap || newLap && !g.Fresh; g.inLap && !s.covers(g) {
-				s.outside += g.Lacks + marginShards*2
-				g.Urgent = g.Urgent && (g.Fresh || !g.outranked || !r.outlook.Silent) // a lap would send it twice
-			}
-		}
-		if far := r.far(); far != nil && s.made != nil {
-			s.whole = slices.ContainsFunc(far.kept.sheaves, func(p sheafProgress) bool { return p.hash == s.made.Hash && p.whole })
-		}
-		begun := r.begunSheaf()
-		outgrown := s.made != nil && r.belief.outage() && s.outside > s.made.Shards/sheafGrowth && (s.sent > sheafLaps*s.made.Shards || s.sent == 0) &&
-			!slices.EqualFunc(s.entries, r.sheafEntries(), slices.Equal)
-		if !slices.Equal(s.labels, r.labels) || !r.wantsAny(s.entries) || outgrown && begun == nil || begun != nil && !slices.EqualFunc(s.entries, begun, slices.Equal) || r.spareDisk() < 0 {
+		r.weighSheaf(s)
+		if !slices.Equal(s.labels, r.labels) || !r.wantsAny(s.entries) || r.spareDisk() < 0 || r.superseded(s) {
 			r.dropSheaf()
 		}
 	}
 	for _, g := range r.backlog.groups {
 		g.sheaved = r.sheaf != nil && r.sheaf.made != nil && !g.Fresh && r.sheaf.covers(g)
 	}
+}
+
+// weighSheaf counts the groups outside the sheaf, and takes the far end's word on it.
+func (r *repairLane) weighSheaf(s *sentSheaf) {
+	b := &r.backlog
+	newLap := !b.policy.Repeating() || s.lap != b.policy.Restarts
+	s.lap, s.outside = b.policy.Restarts, 0
+	for _, g := range b.groups {
+		if g.inLap = g.inLap || newLap && !g.Fresh; g.inLap && !s.covers(g) {
+			s.outside += g.Lacks + 2*marginShards
+			g.Urgent = g.Urgent && (g.Fresh || g.woven || !g.outranked || !r.outlook.Silent) // or a lap would send it twice
+		}
+	}
+	if s.made != nil { // the groups that it covers may never be read by themselves
+		b.entries, b.bytes = float64(s.made.Size()), float64(s.made.Shards*s.made.ShardSize)
+		s.whole = r.far() != nil && slices.ContainsFunc(r.far().kept.sheaves, func(p sheafProgress) bool { return p.hash == s.made.Hash && p.whole })
+	}
+}
+
+// superseded reports whether the far end has more of another sheaf, or the backlog has outgrown this one in a blackout.
+func (r *repairLane) superseded(s *sentSheaf) bool {
+	other := r.begunSheaf()
+	if s.made != nil && r.belief.outage() && s.outside > s.made.Shards/sheafGrowth && (s.sent == 0 || s.sent > sheafLaps*s.made.Shards) {
+		other = r.sheafEntries()
+	}
+	return other != nil && !slices.EqualFunc(s.entries, other, slices.Equal)
 }
 
 // wantsAny reports whether the link may send all of some entries, and has groups for any.
@@ -212,7 +224,7 @@ func (r *repairLane) dropSheaf() {
 func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, policy.Choice) {
 	b, s, unsure := &r.backlog, r.sheaf, false
 	g, c := b.next(link, now, func(g *sentGroup) bool {
-		blind := !g.Fresh && (g.outranked || link.Due || link.Silent && r.Options.SheavesInSilence)
+		blind := !g.Fresh && !g.woven && (g.outranked || link.Due || link.Silent && r.Options.SheavesInSilence)
 		unsure = unsure || blind && (g.sheaved || s == nil)
 		return s != nil && (g.sheaved && (blind || s.whole) || blind && link.Silent && !g.inLap)
 	})
