@@ -20,8 +20,9 @@ const (
 	maxSheafBytes = 6 << 30
 	// A decoded sheaf gives no more groups while sheafLead whole ones wait, so that those take little more of the disk.
 	sheafLead = 4
-	// A pile whose list of members has not come by listPatience after its last shard is given up. It can have had only a few thousand.
-	listPatience = 5 * time.Minute
+	// A pile whose list of members has not come by listPatience after its last shard is given up. That outlasts the outages
+	// of a link with a rhythm, which gets a few hundred shards through at the edges of each.
+	listPatience = 3 * time.Hour
 )
 
 // members is the keeper as a sheaf.Holder. What is committed it reads from the ledger, as a sender would.
