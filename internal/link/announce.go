@@ -112,7 +112,7 @@ func (s *channel) appendReport(payload []byte, r *report, now time.Duration) []b
 	if payload = r.appendContactsVersion(payload); r.measured {
 		payload = r.appendMeasurements(payload)
 	}
-	return r.parcels.appendRecord(r.tally.append(r.appendVerdicts(r.appendMissed(r.kept.append(payload)))))
+	return r.parcels.appendRecord(r.tally.append(r.appendVerdicts(r.appendMissed(appendSheaves(r.kept.append(payload), r.kept.sheaves)))))
 }
 
 // size is about how many bytes a report takes while nothing is missing.

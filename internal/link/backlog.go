@@ -28,7 +28,9 @@ type backlog struct {
 	lacking, bulk, unsent int
 	// swamped means that a group was sent all that it lacked, and got some of that, but under half. Darkness lets none through.
 	swamped bool
-	view    []*policy.Group
+	// shown and view are the groups that the policy last chose from.
+	shown []*sentGroup
+	view  []*policy.Group
 }
 
 type sentGroup struct {
@@ -44,8 +46,12 @@ type sentGroup struct {
 	parityOnly bool          // a better link may be sending its data shards
 	head       bool          // it was among the oldest while the link was silent
 	plain      bool          // its blocks go without a model
+	sheaved    bool          // the link's sheaf covers it
 	taken      bool          // this link has sent some of it, and so will see it through
 }
+
+// ofParcels takes nil for the sheaf.
+func (g *sentGroup) ofParcels() bool { return g != nil && g.cell.Parcels }
 
 // begun reports whether the far end has any of the group, or is expected to.
 func (g *sentGroup) begun(dark policy.Outages) bool {
@@ -58,6 +64,11 @@ func (g *sentGroup) partlyKept() bool { return g.layout != nil && g.Lacks < g.la
 func (b *backlog) bytesPerEntry() float64 {
 	const typical = 5
 	return cmp.Or(b.bytes/max(b.entries, 1), typical)
+}
+
+// shardsIn is an estimate.
+func (b *backlog) shardsIn(entries entry.Number) float64 {
+	return b.bytesPerEntry() * float64(entries) / float64(b.shardSize)
 }
 
 // replan begins a plan, with the labels that now end each group. It reports whether begun groups may be joined.
@@ -116,7 +127,7 @@ func (b *backlog) cut(track group.Track, numbers spans.Set, blocks int, loose ma
 			g = &sentGroup{cell: cell}
 		}
 		if g.layout == nil {
-			g.Lacks = min(int(b.bytesPerEntry()*float64(cell.Size()))/b.shardSize+1, group.MaxShards)
+			g.Lacks = min(int(b.shardsIn(cell.Size()))+1, group.MaxShards)
 		}
 		b.groups = append(b.groups, g)
 	}
@@ -197,12 +208,19 @@ func (b *backlog) underWay(of []spans.Set, arrives float64, dark policy.Outages)
 	return entries
 }
 
-// forPolicy is valid until the next call.
-func (b *backlog) forPolicy() []*policy.Group {
+// next has the policy choose among the groups that are not hidden. The group is nil if it chooses nothing.
+func (b *backlog) next(link *policy.Link, now time.Duration, hidden func(*sentGroup) bool) (*sentGroup, policy.Choice) {
+	clear(b.shown)
 	clear(b.view)
-	b.view = b.view[:0]
+	b.shown, b.view = b.shown[:0], b.view[:0]
 	for _, g := range b.groups {
-		b.view = append(b.view, &g.Group)
+		if hidden == nil || !hidden(g) {
+			b.shown, b.view = append(b.shown, g), append(b.view, &g.Group)
+		}
 	}
-	return b.view
+	c := b.policy.Next(b.view, link, now)
+	if c.Reason == policy.Nothing {
+		return nil, c
+	}
+	return b.shown[c.Group], c
 }

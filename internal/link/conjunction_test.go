@@ -49,12 +49,13 @@ type outcome struct {
 	inOrder   float64 // the share of the backlog that could be final after three quarters of the time
 	// standstill is the longest that this share stayed the same, once entries could have arrived.
 	standstill time.Duration
+	lag        time.Duration // the mean time by which an entry came in order later than at the floor
 	details    time.Duration // until Mars had all of the backlog's
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%.1f min, %.3f times the floor of %.1f, %.0f%% in order, still for %.0f min, %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
-		o.took.Minutes(), o.overFloor(), o.trueFloor.Minutes(), 100*o.inOrder, o.standstill.Minutes(), o.wireBytes, o.overCoded, o.live, o.livePercent)
+	return fmt.Sprintf("%.1f min, %.3f times the floor of %.1f, %.0f%% in order, still for %.0f min, lag %.0f min, %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
+		o.took.Minutes(), o.overFloor(), o.trueFloor.Minutes(), 100*o.inOrder, o.standstill.Minutes(), o.lag.Minutes(), o.wireBytes, o.overCoded, o.live, o.livePercent)
 }
 
 func (o outcome) overFloor() float64 { return float64(o.took) / float64(o.trueFloor) }
@@ -88,7 +89,7 @@ func (c conjunction) run(t testing.TB) outcome {
 		}
 	}
 	if c.thin > 0 {
-		c.options = Options{GroupBlocks: int(256 / min(thin, 4)), Intake: Options{}.withDefaults().Intake / thin}
+		c.options.GroupBlocks, c.options.Intake = int(256/min(thin, 4)), Options{}.withDefaults().Intake/thin
 		net.Links = slices.DeleteFunc(net.Links, func(l network.Link) bool { return l.From+l.To == mars+ceres && !slices.Contains(c.returning, ceres) })
 	}
 	if c.file != nil {
@@ -165,9 +166,11 @@ func (c conjunction) run(t testing.TB) outcome {
 	slowed := map[network.LinkID]bool{}
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
+	all := unsent
 	before, whole := far.streams(), w.outposts[busy.From].streams()
 	o.took = w.until(40*o.floor, func() bool {
 		if unsent > 0 {
+			o.lag -= scale(time.Second, unsent/all)
 			unsent += w.rate * (1 - share(mars)) * blockBytes
 			for _, o := range c.returning {
 				unsent -= w.capacity(network.LinkID{From: o, To: mars})
@@ -180,13 +183,14 @@ func (c conjunction) run(t testing.TB) outcome {
 				least = min(least, float64(far.streams().Count(s)-before.Count(s))/float64(whole.Count(s)-before.Count(s)))
 			}
 		}
-		ordered = append(ordered, least)
+		ordered, o.lag = append(ordered, least), o.lag+scale(time.Second, 1-least)
 		for id, m := range w.models {
 			slowed[id] = slowed[id] || m.Weather.Rate != 0
 		}
 		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
 		return caughtUp()
 	})
+	o.lag -= light
 	o.inOrder = ordered[len(ordered)*3/4]
 	for i, moved := int(light.Seconds()), int(light.Seconds()); i < len(ordered); i++ {
 		if ordered[i] > ordered[moved] {

@@ -20,7 +20,7 @@ func FuzzPayload(f *testing.F) {
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
 	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
-	f.Add(keptReport{time.Second, []groupProgress{{hash: 1, lacks: 2}}}.append(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now())))
+	f.Add(keptReport{time.Second, []groupProgress{{hash: 1, lacks: 2}}, nil}.append(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now())))
 	report, plan := peer.leader.announcer.reports[earth2], newPlan(f, clockOrigin, shifted(twoWay(earth1, earth2, 0, 0.2), time.Duration(clockOrigin)))
 	f.Add(plan.Version().Append(append(report.appendMeasurements(report.append([]byte{tagReport}, w.now())), tagContactsVersion)))
 	f.Add(appendChunk(nil, plan, 0))

@@ -38,6 +38,8 @@ type Holdings struct {
 	Contacts *contacts.Plan
 	// Advices has the chunks of each credit advice that the outpost stands by (R15).
 	Advices [][]advice.Chunk
+	// Sheaves means that every outpost runs a release that reads them.
+	Sheaves bool
 	// Details, if set, has the details of payments from and to this outpost (R26).
 	Details parcel.Ledger
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
 	"meridian.example/meridian/internal/link/kept"
+	"meridian.example/meridian/internal/link/sheaf"
 )
 
 const (
@@ -38,21 +39,29 @@ type keeper struct {
 	view    atomic.Pointer[keeperView]
 	waiting *memory.Share // the shards that have yet to reach the store
 
-	mu       sync.Mutex
-	arrivals arrivals
-	progress []groupProgress
+	mu            sync.Mutex
+	arrivals      arrivals
+	progress      []groupProgress
+	sheafProgress []sheafProgress
 	// uncounted is when the oldest shard came that progress leaves out, or pending if there is none.
 	uncounted time.Duration
 
 	// The keeper's loop owns these.
-	store  *kept.Store
-	spare  arrivals
-	heldAt time.Duration // when a group was last found to be committed
+	store       *kept.Store
+	sheaves     *sheaf.Store
+	sheafBuffer []byte
+	// sheavesClosing is the closing under which the sheaves came, once one has been seen.
+	sheavesClosing uint64
+	sheavesSeen    bool
+	spare          arrivals
+	heldAt         time.Duration // when a group was last found to be committed
 }
 
 // keeperView is what the control loop last showed the keeper.
 type keeperView struct {
 	inventory
+	streams Streams
+	labels  []byte
 	leading bool
 	// reports show which parcels have reached their destinations, under these closings.
 	reports  []*report
@@ -130,6 +139,7 @@ func (k *keeper) work() {
 	}
 	if k.store == nil {
 		k.store = kept.Open(k.FS, k.Dir, k.Options.Memory, now)
+		k.sheaves = sheaf.Open(k.FS, k.sheafDir("in"), now)
 	}
 	useless := view.useless
 	k.store.Drop(func(g *kept.Group) bool {
@@ -145,7 +155,10 @@ func (k *keeper) work() {
 	k.mu.Unlock()
 	unwritten := 0
 	for i, shard := range a.shards {
-		if !useless(shard.Group.Cell) {
+		if shard.Group.Sheaf {
+			k.sheaves.Add(group.Place{Name: shard.Group, Position: shard.Index}, shard.Bytes, now)
+			unwritten += len(shard.Bytes)
+		} else if !useless(shard.Group.Cell) {
 			k.store.Add(shard.Group, shard.Index, shard.Bytes, now)
 			unwritten += len(shard.Bytes)
 		}
@@ -158,15 +171,23 @@ func (k *keeper) work() {
 	k.spare = a.emptied()
 	k.flush(now)
 	k.waiting.Add(-int64(a.bytes))
+	sheaves := k.tendSheaves(view, now)
 	if !k.handing.Load() && k.inbox.hasRoom() {
 		k.handOn(view, now)
 	}
-	k.publish()
+	k.publish(sheaves)
 }
 
 func (k *keeper) flush(now time.Duration) {
 	if err := k.store.Flush(k.diskLimit(), now); err != nil {
 		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
+	}
+	limit := int64(maxSheafBytes)
+	if k.SpareDisk != nil && len(k.sheaves.Piles) > 0 {
+		limit = min(k.sheaves.Bytes()+min(k.SpareDisk(), limit), limit)
+	}
+	if err := k.sheaves.Flush(limit); err != nil {
+		k.warn("cannot keep a sheaf on disk, so a backlog may take longer", "err", err)
 	}
 }
 
@@ -243,17 +264,17 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 	})
 }
 
-func (k *keeper) publish() {
+func (k *keeper) publish(sheaves []sheafProgress) {
 	progress := make([]groupProgress, len(k.store.Groups))
 	for i, g := range k.store.Groups {
 		progress[i] = groupProgress{hash: g.Hash, lacks: g.Lacks, cell: g.Cell, share: 1 - float64(g.Lacks)/float64(g.Shards)}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	switch k.progress, k.uncounted = progress, pending; {
+	switch k.progress, k.sheafProgress, k.uncounted = progress, sheaves, pending; {
 	case len(k.arrivals.shards) > 0:
 		k.uncounted = k.arrivals.since
-	case len(progress) == 0:
+	case len(progress)+len(k.sheaves.Piles) == 0:
 		k.working.Store(false)
 		k.store.Rest()
 		k.arrivals, k.spare = arrivals{}, arrivals{}
@@ -263,8 +284,9 @@ func (k *keeper) publish() {
 // keptReport is what a report says of the groups that its outpost has begun and not committed.
 type keptReport struct {
 	// age is how long before the report the count was made. It is maxAge while the disk is being read.
-	age    time.Duration
-	groups []groupProgress
+	age     time.Duration
+	groups  []groupProgress
+	sheaves []sheafProgress // they travel in a record of their own
 }
 
 type groupProgress struct {
@@ -278,7 +300,7 @@ type groupProgress struct {
 func (k *keeper) report(now time.Duration) keptReport {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return keptReport{min(max(now-k.uncounted, 0), maxAge), k.progress}
+	return keptReport{min(max(now-k.uncounted, 0), maxAge), k.progress, k.sheafProgress}
 }
 
 // byHash gives a function from any group to the shards that it lacks.
@@ -297,8 +319,13 @@ func (r keptReport) byHash() func(group.Name) int {
 
 // gainedOn reports whether any group has had more shards since an earlier report.
 func (r keptReport) gainedOn(old keptReport) bool {
-	lacked := old.byHash()
-	return slices.ContainsFunc(r.groups, func(g groupProgress) bool {
+	lacked, parity := old.byHash(), func(r keptReport) (all int) {
+		for _, s := range r.sheaves {
+			all += s.parity
+		}
+		return all
+	}
+	return parity(r) > parity(old) || slices.ContainsFunc(r.groups, func(g groupProgress) bool {
 		return g.lacks < lacked(group.Name{Hash: g.hash, Shards: group.MaxShards})
 	})
 }

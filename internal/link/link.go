@@ -94,6 +94,7 @@ type Links struct {
 	source       liveSource
 	streams      Streams // as of the last call of refreshHeld
 	labels       []byte  // the records that name its incarnations
+	sheavesRead  bool
 	labelled     bool
 	withheld     []bool
 	usable       []StreamWatermark // of other streams, in those Holdings
@@ -134,6 +135,7 @@ func Start(c Config) *Links {
 	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: c.SpareDisk, waiting: l.keeper.waiting, failed: func(err error) {
 		l.warn("cannot keep parcels for other outposts on disk, so their details may come late", "err", err)
 	}}
+	l.building.Post(func() { _ = c.FS.RemoveAll(l.sheafDir("out")) }) // an earlier process's
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	l.status.Store(&Status{Network: c.Network})
 	l.openLinks(c.Network)

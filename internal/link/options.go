@@ -23,6 +23,8 @@ type Options struct {
 	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
 	// The default is for six cores (journal/catch-up.md).
 	Intake float64
+	// SheavesInSilence has even the best link send only a sheaf while it is silent.
+	SheavesInSilence bool
 }
 
 func (o Options) withDefaults() Options {

@@ -47,6 +47,8 @@ type portion struct {
 	joint bool
 	// rivalled means that a better link may be sending the same groups to the same far end.
 	rivalled bool
+	// shared means that a link to another outpost may be sending the same groups, for that to pass on.
+	shared bool
 	// bestRate is that of the link that outranks the others.
 	bestRate int64
 }
@@ -95,6 +97,7 @@ func (r *repairLane) portionOf(stream entry.Outpost) (p portion) {
 		if !same {
 			continue
 		}
+		p.shared = p.shared || other.To != r.link.To
 		if p.joint = p.joint || b.lit; r.routes.outranks(i, r.index) {
 			before, total, p.bestRate = before+other.Rate, total+other.Rate, max(p.bestRate, other.Rate)
 		} else if b.lit {
@@ -152,8 +155,8 @@ func (r *repairLane) sortGroups() {
 		if lapping {
 			g.order.pass = p.passOf(cell, passes)
 			ours := p.best() || p.has(cell, g.head) || r.backlog.bulk-older <= leastLap
-			g.Passed = !ours && r.long() && (cell/2+r.backlog.policy.Restarts)%lapsForAll != 0
-		} else if !g.taken && !p.has(cell, g.head) {
+			g.Passed = !ours && !r.sheavesRead && r.long() && (cell/2+r.backlog.policy.Restarts)%lapsForAll != 0
+		} else if !g.taken && !p.has(cell, g.head) && (p.shared || !r.sheavesRead || !r.long()) {
 			g.order.pass, g.order.newestFirst = 1, p.joint || !p.best()
 		}
 	}

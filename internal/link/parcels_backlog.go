@@ -54,27 +54,27 @@ func (r *repairLane) planParcels(now time.Duration) {
 	b.count(1-r.loss().Rate, dark)
 }
 
-// parcelsInstead decides between what the entries would send and the parcels.
-func (r *repairLane) parcelsInstead(entries policy.Choice, link *policy.Link, now time.Duration) (c policy.Choice, instead bool) {
+// parcelsInstead decides between what the entries would send and the parcels. The group is nil if the entries go.
+func (r *repairLane) parcelsInstead(entries policy.Choice, link *policy.Link, now time.Duration) (g *sentGroup, c policy.Choice) {
 	switch {
 	case len(r.parcels.groups) == 0:
 		r.parcelsOwed = 0
-		return c, false
+		return nil, c
 	case entries.Ahead, r.parcelsOwed <= 0 && (entries.Reason != policy.Nothing || r.neededRuns > 0):
-		return c, false
+		return nil, c
 	}
-	c = r.parcels.policy.Next(r.parcels.forPolicy(), link, now)
+	g, c = r.parcels.next(link, now, nil)
 	if c.Ahead = false; !c.Reason.Pressing() && entries.Reason != policy.Nothing {
 		r.parcelsOwed = 0
-		return c, false
+		return nil, c
 	}
-	return c, true
+	return g, c
 }
 
 // share counts a run against the parcels' part of the link.
 func (r *repairLane) share(g *sentGroup, reason policy.Reason, shards int) {
 	switch n := float64(shards); {
-	case g.cell.Parcels:
+	case g.ofParcels():
 		r.parcelsOwed = max(r.parcelsOwed, 0) - n // what they had while entries needed nothing is no debt
 	case reason == policy.Extra:
 		r.parcelsOwed += parcelsPerExtra * n

@@ -36,6 +36,7 @@ const (
 	tagRoster
 	tagParcel
 	tagParcelReport
+	tagSheaves
 )
 
 type payload struct {
@@ -146,6 +147,8 @@ func readPayload(data []byte, founders int, written time.Duration) (payload, err
 			p.parcels = append(p.parcels, read)
 		case tagParcelReport:
 			p.lastReport(r).parcels = readParcelReport(r)
+		case tagSheaves:
+			p.lastReport(r).kept.sheaves = readSheaves(r)
 		case tagWatermark:
 			p.watermarks = append(p.watermarks, readWatermark(r, outposts))
 		case tagReport:

@@ -27,6 +27,7 @@ type repairLane struct {
 	live     *liveLane
 	backlog  backlog // of entries
 	parcels  backlog
+	sheaf    *sentSheaf // or nil
 	timeline timeline
 	forecast policy.Forecast
 
@@ -34,6 +35,7 @@ type repairLane struct {
 	planDue    bool
 	urgentDue  bool          // a group may want to go ahead, and need not wait for room in the weave
 	nextPlan   time.Duration // on a short link
+	nextSheaf  time.Duration
 	nextJoin   time.Duration
 	restTill   time.Duration
 	lastReason policy.Reason
@@ -50,7 +52,7 @@ func (r *repairLane) busy() bool {
 }
 
 func (r *repairLane) backlogOf(g *sentGroup) *backlog {
-	if g.cell.Parcels {
+	if g.ofParcels() {
 		return &r.parcels
 	}
 	return &r.backlog
@@ -60,7 +62,10 @@ func (r *repairLane) backlogOf(g *sentGroup) *backlog {
 func (r *repairLane) groups() []*sentGroup { return slices.Concat(r.backlog.groups, r.parcels.groups) }
 
 // forget drops every group, as when the far end has been restored.
-func (r *repairLane) forget() { r.backlog.groups, r.parcels.groups, r.job = nil, nil, nil }
+func (r *repairLane) forget() {
+	r.backlog.groups, r.parcels.groups, r.job = nil, nil, nil
+	r.dropSheaf()
+}
 
 func (r *repairLane) runShards() int {
 	shards := min(max(int(runTicks*r.timing.tick/max(r.airtime(1), 1)), minRun), maxRun)
@@ -98,27 +103,29 @@ func (r *repairLane) feed(now time.Duration) {
 		r.planDue, r.urgentDue = false, true
 		r.planParcels(now)
 		r.plan(now)
+		r.planSheaf()
 	}
 	runs, weave := int(r.paced.Runs.Load()), min(r.weave(), int(r.weaveShare.Limit()/runBytes))
 	if runs >= weave && !r.urgentDue {
 		return
 	}
 	link := r.policyLink(weave, now)
-	b := &r.backlog
-	choice := b.policy.Next(b.forPolicy(), link, now)
+	g, choice := r.choose(link, now)
 	r.lastReason, r.urgentDue = choice.Reason, choice.Ahead
-	if c, instead := r.parcelsInstead(choice, link, now); instead {
-		b, choice = &r.parcels, c
+	if parcels, c := r.parcelsInstead(choice, link, now); parcels != nil {
+		g, choice = parcels, c
 	}
 	if choice.Reason == policy.Nothing || runs >= weave && !choice.Ahead {
 		return
 	}
 	r.paced.RunGap.Store(int64(r.runGap(link, now)))
-	switch g := b.groups[choice.Group]; {
-	case b.cutAt != b.policy.Restarts || !r.sendable(g):
+	switch b := r.backlogOf(g); {
+	case b.cutAt != b.policy.Restarts || g != nil && !r.sendable(g):
 		r.planDue = true
 		r.feed(now)
-	case choice.Reason == policy.Extra && runs > 1 && (g.cell.Parcels || runs-r.parcelRuns > 1): // it would slow the last runs that are needed
+	case choice.Reason == policy.Extra && runs > 1 && (g.ofParcels() || runs-r.parcelRuns > 1): // it would slow the last runs that are needed
+	case g == nil:
+		r.sendSheaf(choice)
 	case g.layout == nil:
 		r.survey(g)
 	default:
@@ -149,29 +156,41 @@ func (r *repairLane) runGap(link *policy.Link, now time.Duration) time.Duration 
 	return min(r.roundTrip(), r.passLeft(now)) / time.Duration(shards)
 }
 
-// read runs work on the build loop, and then its result on the control loop, unless the lane has dropped its groups meanwhile.
-func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ error)) {
+// build runs work on the build loop, and then its result on the control loop, unless the lane has dropped its groups meanwhile.
+func (r *repairLane) build(work func() (then func())) {
 	job := new(int)
-	source := group.Source{Record: recordsOf(r.streams, g.plain), Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
-	if r.job = job; g.cell.Parcels {
-		source.Record = r.parcelsOf(g.cell.Route())
-	}
+	r.job = job
 	r.building.Post(func() {
-		then, err := work(source)
+		then := work()
 		r.surveying.Hold(int64(cap(r.groupBuffer)))
 		r.control.Post(func() {
-			if r.job != job {
-				return
-			}
-			if r.job = nil; err == nil {
+			if r.job == job {
+				r.job = nil
 				then()
-			} else if err = r.backlogOf(g).dropUnread(g, err); err != nil {
+				r.feed(r.now())
+			}
+		})
+	})
+}
+
+// read is build for work that reads a group.
+func (r *repairLane) read(g *sentGroup, work func(group.Source) (then func(), _ error)) {
+	source := group.Source{Record: recordsOf(r.streams, g.plain), Trailer: r.labels, ShardSize: r.backlog.shardSize, Buffer: &r.groupBuffer}
+	if g.cell.Parcels {
+		source.Record = r.parcelsOf(g.cell.Route())
+	}
+	r.build(func() func() {
+		then, err := work(source)
+		if err == nil {
+			return then
+		}
+		return func() {
+			if err = r.backlogOf(g).dropUnread(g, err); err != nil {
 				r.damaged(err)
 			} else {
 				r.planDue = true
 			}
-			r.feed(r.now())
-		})
+		}
 	})
 }
 
@@ -213,7 +232,7 @@ func (r *repairLane) countRun(g *sentGroup, choice policy.Choice, change int) {
 	if choice.Ahead {
 		r.ahead += change
 	}
-	if g.cell.Parcels {
+	if g.ofParcels() {
 		r.parcelRuns += change
 	} else if choice.Reason.Pressing() {
 		r.neededRuns += change
@@ -227,20 +246,25 @@ func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Li
 		return func() {
 			f := g.Sent(choice, link, run.Count, r.now())
 			g.next, g.taken = run.First+run.Count, true
-			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}
-			st.Sent = func(left policy.Span, shards int) {
-				f.Span, f.Shards = left, shards
-				r.countRun(g, choice, -1)
-				r.feed(r.now())
-			}
-			r.countRun(g, choice, +1)
-			r.share(g, choice.Reason, run.Count)
-			if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
-				r.widenAim(st)
-			}
-			if r.paced.Enqueue(st); !r.belief.lit && !r.long() {
-				r.restTill = r.now() + r.timing.flood*time.Duration(run.Count)/darkShards
-			}
+			r.enqueue(&pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}, g, choice, f)
 		}, err
 	})
+}
+
+// enqueue hands the pacer a run of a group, or of the sheaf if that is nil.
+func (r *repairLane) enqueue(st *pace.Job, g *sentGroup, choice policy.Choice, f *policy.Flight) {
+	st.Sent = func(left policy.Span, shards int) {
+		f.Span, f.Shards = left, shards
+		r.countRun(g, choice, -1)
+		r.feed(r.now())
+	}
+	r.countRun(g, choice, +1)
+	r.share(g, choice.Reason, st.Shards())
+	r.shareWithSheaf(g, st.Shards())
+	if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
+		r.widenAim(st)
+	}
+	if r.paced.Enqueue(st); !r.belief.lit && !r.long() {
+		r.restTill = r.now() + r.timing.flood*time.Duration(st.Shards())/darkShards
+	}
 }

@@ -24,6 +24,9 @@ func tallyOf(r *report, held []spans.Set) (p tally) {
 			p.begun += uint64(g.share * float64(g.cell.Size()-held[g.cell.Stream].CountIn(g.cell.Entries())))
 		}
 	}
+	for _, s := range r.kept.sheaves {
+		p.begun += uint64(s.worth * float64(s.parity))
+	}
 	return p
 }
 

@@ -14,10 +14,11 @@ import (
 // thousands of pieces behind a gap.
 func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
 	l.labels, l.labelled, l.withheld = h.Incarnations.appendLabels(nil, len(l.in)), h.Incarnations.labelled(), h.Withheld
+	l.sheavesRead = h.Sheaves
 	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
 	l.usable = slices.DeleteFunc(slices.Clone(h.Watermarks), func(m StreamWatermark) bool { return m.Stream == l.Home })
 	parcels := l.refreshParcels(h, now)
-	view := &keeperView{inventory: inventory{l.held, l.stock.held}, leading: l.leading, closings: h.Incarnations.Closings, reports: slices.Clone(l.announcer.reports)}
+	view := &keeperView{inventory: inventory{l.held, l.stock.held}, streams: l.streams, labels: l.labels, leading: l.leading, closings: h.Incarnations.Closings, reports: slices.Clone(l.announcer.reports)}
 	l.inbox.sweep(view.inventory, now-l.timing.commitTimeout)
 	l.announcer.hearReport(l.report(h, parcels, now), now)
 	l.keeper.view.Store(view)

@@ -61,7 +61,8 @@ type world struct {
 	detailBytes, rareDetails int
 	tap                      func(network.LinkID, []byte)
 	tapTo                    func(network.LinkID, network.Destination, []byte)
-	shortest                 int // shorter datagrams are lost
+	noSheaves                bool // as beside the previous release
+	shortest                 int  // shorter datagrams are lost
 }
 
 type outpost struct {
@@ -206,7 +207,7 @@ func (w *world) send(id network.LinkID, to network.Destination, datagram []byte)
 
 func (o *outpost) Holdings() *Holdings {
 	h := o.holdings
-	h.Status = o.withEntrance(h.Status)
+	h.Status, h.Sheaves = o.withEntrance(h.Status), !o.noSheaves
 	if o.detailBytes > 0 {
 		h.Details = o.details()
 	}

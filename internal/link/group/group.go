@@ -27,10 +27,12 @@ type Track struct {
 	Stream  entry.Outpost
 	Parcels bool
 	To      entry.Outpost
+	// Sheaf means that this is no track, and a name with it is that of a column of a sheaf.
+	Sheaf bool
 }
 
 // TrackOf is the track of a route's parcels.
-func TrackOf(r parcel.Route) Track { return Track{r.Stream, true, r.To} }
+func TrackOf(r parcel.Route) Track { return Track{Stream: r.Stream, Parcels: true, To: r.To} }
 
 // Route is that of a track of parcels.
 func (t Track) Route() parcel.Route { return parcel.Route{Stream: t.Stream, To: t.To} }
@@ -109,6 +111,12 @@ type Name struct {
 	Hash   uint32 // of their bytes
 }
 
+// Place names one shard.
+type Place struct {
+	Name
+	Position int
+}
+
 // An encoded Name has NameBytes, and partialBytes more if its cell is partial. The count of its shards then has partialFlag added.
 // A name of parcels has parcelsFlag added to its stream, and ends with routeBytes for the destination, which keep shards even.
 const (
@@ -117,6 +125,7 @@ const (
 
 	partialBytes, partialFlag = 4, 1 << 15
 	routeBytes, parcelsFlag   = 2, 1 << 7
+	sheafFlag                 = 1 << 6 // takes the place of the stream
 )
 
 // extraBytes is what the cell's name takes beyond NameBytes.
@@ -135,6 +144,8 @@ func (n Name) Append(dst []byte) []byte {
 	le, stream, shards := binary.LittleEndian, byte(n.Stream), uint16(n.Shards)
 	if n.Parcels {
 		stream += parcelsFlag
+	} else if n.Sheaf {
+		stream = sheafFlag
 	}
 	if n.Partial() {
 		shards += partialFlag
@@ -156,6 +167,9 @@ func ReadName(src []byte) (n Name, rest []byte, ok bool) {
 	}
 	le, rest := binary.LittleEndian, src[NameBytes:]
 	track := Track{Stream: entry.Outpost(src[0] % parcelsFlag), Parcels: src[0] >= parcelsFlag}
+	if src[0] == sheafFlag {
+		track = Track{Sheaf: true}
+	}
 	n = Name{Cell: Cell{Track: track, Middle: le.Uint32(src[1:])}, Shards: int(le.Uint16(src[5:])), Hash: le.Uint32(src[7:])}
 	if n.Shards >= partialFlag {
 		if len(rest) < partialBytes {

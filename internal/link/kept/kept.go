@@ -61,6 +61,7 @@ func parseFileName(name string) (Key, bool) {
 type Group struct {
 	Key
 	Lacks int
+	Data  int // how many of its shards are not parity
 	// Touched is when the last shard of use came.
 	Touched time.Duration
 	// Handed counts the caller's uses of the rebuilt group, the last of them at HandedAt.
@@ -118,9 +119,17 @@ func (g *Group) count(position int) bool {
 		return false
 	}
 	g.have.SetBit(&g.have, position, 1)
-	g.Lacks--
+	if g.Lacks--; position < g.Shards {
+		g.Data++
+	}
 	return true
 }
+
+// Holds reports whether the shard at a position has come.
+func (g *Group) Holds(position int) bool { return g.have.Bit(position) == 1 }
+
+// Find gives nil if nothing is kept of a group.
+func (s *Store) Find(key Key) *Group { return s.byKey[key] }
 
 // Add takes a copy of a shard. It stays in memory until Flush.
 func (s *Store) Add(name group.Name, position int, shard []byte, now time.Duration) {
@@ -223,7 +232,7 @@ func (s *Store) read(g *Group) (positions []int, shards [][]byte) {
 		n, _ = io.ReadFull(f, s.buffer)
 		_ = f.Close()
 	}
-	g.have, g.Lacks, g.written = big.Int{}, g.Shards, int64(n/size*size)
+	g.have, g.Lacks, g.Data, g.written = big.Int{}, g.Shards, 0, int64(n/size*size)
 	for _, records := range [][]byte{s.buffer[:g.written], slices.Clone(g.unwritten)} { // rebuilding may change the shards
 		for record := range slices.Chunk(records, size) {
 			if content, err := disk.Unseal("kept shard", record); err == nil && g.count(int(binary.LittleEndian.Uint16(content))) {
@@ -246,6 +255,18 @@ func (s *Store) Rebuild(g *Group) ([]byte, error) {
 		s.Drop(func(other *Group) bool { return other == g })
 	}
 	return nil, ErrDamaged
+}
+
+// DataShards gives those of an unfinished group, each in its place in the buffer.
+func (s *Store) DataShards(g *Group, buffer *[]byte) []byte {
+	positions, shards := s.read(g)
+	*buffer = slices.Grow((*buffer)[:0], g.Shards*g.ShardSize)[:g.Shards*g.ShardSize]
+	for i, at := range positions {
+		if at < g.Shards {
+			copy((*buffer)[at*g.ShardSize:], shards[i])
+		}
+	}
+	return *buffer
 }
 
 // BufferBytes is the memory that it takes to read and rebuild a group.

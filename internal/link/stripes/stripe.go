@@ -14,7 +14,8 @@ type Stripe struct {
 	Size         int // of a shard
 	Data, Parity []byte
 	Group        group.Name
-	First        int // the position of a run's first shard
+	First        int           // the position of a run's first shard
+	Places       []group.Place // in place of Group and First, for the shards of a sheaf
 }
 
 // Size is the size of a link's largest shard.
@@ -45,6 +46,9 @@ func (st *Stripe) Shards() int { return (len(st.Data) + len(st.Parity)) / st.Siz
 
 // Shard leaves the number of the stripe to the caller.
 func (st *Stripe) Shard(i int) frame.Shard {
+	if st.Places != nil {
+		return frame.Shard{Lane: st.Lane, Group: st.Places[i].Name, Index: st.Places[i].Position, Bytes: st.Data[i*st.Size:][:st.Size]}
+	}
 	if st.Lane == frame.Group {
 		return frame.Shard{Lane: st.Lane, Group: st.Group, Index: st.First + i, Bytes: st.Data[i*st.Size:][:st.Size]}
 	}
