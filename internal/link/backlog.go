@@ -44,6 +44,9 @@ type sentGroup struct {
 	unsure     bool          // the far end may have positions from next on, from an earlier lap or leader
 	dataAt     time.Duration // when any of its data shards was last sent
 	parityOnly bool          // a better link may be sending its data shards
+	outranked bool // a better link to the far end may be lit
+	aged bool // it has been sent since it was fresh
+	inLap bool // it was there when a lap began. At the small share beside a sheaf, new groups would keep a lap from ever ending
 	head       bool          // it was among the oldest while the link was silent
 	plain      bool          // its blocks go without a model
 	sheaved    bool          // the link's sheaf covers it

@@ -47,6 +47,8 @@ type portion struct {
 	joint bool
 	// rivalled means that a better link may be sending the same groups to the same far end.
 	rivalled bool
+	// outranked means that a better link to the same far end may be lit, whatever it has to send.
+	outranked bool
 	// shared means that a link to another outpost may be sending the same groups, for that to pass on.
 	shared bool
 	// bestRate is that of the link that outranks the others.
@@ -94,7 +96,7 @@ func (r *repairLane) portionOf(stream entry.Outpost) (p portion) {
 		// A report may be too old to show that the other sender has a stream that both only relay.
 		same := r.sendsTheSame(i, stream)
 		p.rivalled = p.rivalled || (same || stream != r.Home) && other.To == r.link.To && r.routes.outranks(i, r.index)
-		if !same {
+		if p.outranked = p.outranked || other.To == r.link.To && r.routes.outranks(i, r.index); !same {
 			continue
 		}
 		p.shared = p.shared || other.To != r.link.To
@@ -151,7 +153,7 @@ func (r *repairLane) sortGroups() {
 			g.head = p.inHead(r.airtime(older).Seconds() * float64(r.link.Rate) / float64(p.bestRate) / r.delay().Seconds())
 		}
 		g.head = g.head && !headShown
-		g.taken, g.parityOnly, g.Passed = g.taken && !lapping, p.rivalled && r.long(), false
+		g.taken, g.outranked, g.parityOnly, g.Passed = g.taken && !lapping, p.outranked, p.rivalled && r.long(), false
 		if lapping {
 			g.order.pass = p.passOf(cell, passes)
 			ours := p.best() || p.has(cell, g.head) || r.backlog.bulk-older <= leastLap

@@ -56,7 +56,7 @@ func (r *repairLane) plan(now time.Duration) {
 	loose := b.loosen(func(g *sentGroup) bool {
 		// The oldest entries keep their cell, which would otherwise change with every entry that their stream gains.
 		oldest := g.cell.Partial() && g.layout != nil && g.cell.Entries().First <= r.farHolds(g.cell.Stream).Prefix()+1
-		return oldest || g.partlyKept() || r.mayHaveBegun(g) && (g.Fresh && !joiningFresh || !g.Fresh && !joining)
+		return oldest || g.partlyKept() || r.mayHaveBegun(g) && (g.Fresh && !joiningFresh || !g.Fresh && !joining && (g.aged || !r.belief.outage()))
 	})
 	if r.long() && (!r.live.starved || r.live.overloaded) {
 		b.cutEntries(wanted, fresh, min(freshBlocks, b.grid.Most), loose)

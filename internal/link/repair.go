@@ -245,7 +245,7 @@ func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Li
 		shards, err := source.Shards(layout, run)
 		return func() {
 			f := g.Sent(choice, link, run.Count, r.now())
-			g.next, g.taken = run.First+run.Count, true
+			g.next, g.taken, g.aged = run.First+run.Count, true, !g.Fresh
 			r.enqueue(&pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}, g, choice, f)
 		}, err
 	})
@@ -259,6 +259,7 @@ func (r *repairLane) enqueue(st *pace.Job, g *sentGroup, choice policy.Choice, f
 		r.feed(r.now())
 	}
 	r.countRun(g, choice, +1)
+	if xhook != nil { xhook(r, g, choice, st.Shards()) } // XXX
 	r.share(g, choice.Reason, st.Shards())
 	r.shareWithSheaf(g, st.Shards())
 	if !r.busy() && r.doubtedSince == pending { // or else the group's progress would vouch for the address in doubt
@@ -268,3 +269,5 @@ func (r *repairLane) enqueue(st *pace.Job, g *sentGroup, choice policy.Choice, f
 		r.restTill = r.now() + r.timing.flood*time.Duration(st.Shards())/darkShards
 	}
 }
+
+var xhook func(*repairLane, *sentGroup, policy.Choice, int) // XXX

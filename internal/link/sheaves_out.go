@@ -26,9 +26,9 @@ const (
 	leastSheaf = 2 * time.Minute
 	// In a blackout a sheaf is replaced once the backlog has grown by 1/sheafGrowth, and it has been sent sheafLaps times over.
 	// Replacing it just before the link returns wastes its parity, and what it leaves out goes in groups.
-	sheafGrowth, sheafLaps = 32, 3
+	sheafGrowth, sheafLaps = 64, 2
 	// The groups outside a sheaf get outsideShare times their part of the link, since another link may be doing half of the sheaf's work.
-	outsideShare = 2.5
+	outsideShare = 4
 )
 
 // sentSheaf is a link's sheaf. The control loop owns all but maker, which is the build loop's.
@@ -44,6 +44,7 @@ type sentSheaf struct {
 	// outside is the shards that the backlog's other groups lack, and owed is how many they may be sent now.
 	outside int
 	owed    float64
+	lap int // policy.Restarts at the last plan
 }
 
 func (s *sentSheaf) covers(g *sentGroup) bool {
@@ -53,10 +54,12 @@ func (s *sentSheaf) covers(g *sentGroup) bool {
 // planSheaf gives up the sheaf if it is of no more use, or if another would be of more, and marks the groups that it covers.
 func (r *repairLane) planSheaf() {
 	if s := r.sheaf; s != nil {
-		s.outside, s.whole = 0, false
+		laps := &r.backlog.policy.Laps
+		newLap := !laps.Repeating() || s.lap != laps.Restarts
+		s.lap, s.outside, s.whole = laps.Restarts, 0, false
 		for _, g := range r.backlog.groups {
-			if !g.Fresh && !s.covers(g) {
-				s.outside += g.Lacks
+			if g.inLap = g.inLap || newLap && !g.Fresh; g.inLap && !s.covers(g) {
+				s.outside += g.Lacks + marginShards*2
 			}
 		}
 		if far := r.far(); far != nil && s.made != nil {
@@ -125,7 +128,7 @@ func (r *repairLane) wantSheaf(now time.Duration) {
 		return
 	}
 	r.nextSheaf = now + r.timing.round
-	s := &sentSheaf{entries: r.begunSheaf(), labels: r.labels}
+	s := &sentSheaf{entries: r.begunSheaf(), labels: r.labels, lap: -1}
 	if s.entries == nil {
 		s.entries = r.sheafEntries()
 	}
@@ -204,9 +207,9 @@ func (r *repairLane) dropSheaf() {
 func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, policy.Choice) {
 	b, s, unsure := &r.backlog, r.sheaf, false
 	g, c := b.next(link, now, func(g *sentGroup) bool {
-		blind := !g.Fresh && (g.parityOnly || link.Due || link.Silent && r.Options.SheavesInSilence)
+		blind := !g.Fresh && (g.outranked || link.Due || link.Silent && r.Options.SheavesInSilence)
 		unsure = unsure || blind && (g.sheaved || s == nil)
-		return s != nil && g.sheaved && (blind || s.whole)
+		return s != nil && (g.sheaved && (blind || s.whole) || blind && link.Silent && !g.inLap)
 	})
 	if unsure || c.Reason == policy.Extra {
 		r.wantSheaf(now)
@@ -216,7 +219,7 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 		parity.Reason = policy.Needed
 	}
 	switch {
-	case s == nil || s.made == nil || s.whole || c.Ahead || !unsure && c.Reason != policy.Extra:
+	case s == nil || s.made == nil || s.whole || !unsure && c.Reason != policy.Extra:
 		return g, c
 	case g == nil || g.sheaved && c.Reason == policy.Extra:
 		return nil, parity
@@ -232,7 +235,7 @@ func (r *repairLane) shareWithSheaf(g *sentGroup, shards int) {
 	case s == nil || s.made == nil:
 	case g == nil:
 		s.sent += shards
-		s.owed = min(s.owed+outsideShare*float64(shards)*float64(s.outside)/float64(max(r.backlog.bulk-s.outside, 1)), float64(maxRun))
+		s.owed = min(s.owed+outsideShare*float64(shards)*float64(s.outside)/float64(s.made.Shards), float64(maxRun))
 	case !g.Fresh && !g.sheaved && !g.cell.Parcels:
 		s.owed = max(s.owed, 0) - float64(shards)
 	}

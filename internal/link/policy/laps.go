@@ -76,7 +76,7 @@ func (p *Laps) owing(groups []*Group, l *Link, now time.Duration) func(*Group) f
 
 // perLap is a group's part of a lap. An urgent group is small, so it is the likeliest to fall short by chance, and to be cut otherwise by another sender.
 func (l *Link) perLap(g *Group) float64 {
-	if g.Urgent && l.Extras {
+	if g.Urgent && l.Extras && false {
 		return 2 * l.Whole(g)
 	}
 	return l.Whole(g)

@@ -84,35 +84,21 @@ func (l *Link) repeatLate(groups []*Group, now time.Duration) Choice {
 	if !l.Extras || l.Rhythmic || 2*l.Ahead >= l.Weave {
 		return Choice{}
 	}
-	var airtime time.Duration
-	longest, blackoutEnd := l.recentOutages(now)
-	for len(groups) > 0 && groups[len(groups)-1].Fresh { // no backlog waits for these
-		groups = groups[:len(groups)-1]
+	_, blackoutEnd := l.recentOutages(now)
+	if len(groups) == 0 || groups[0].Fresh {
+		return Choice{}
 	}
-	for i, g := range groups {
-		a := &g.attempts
-		sure := a.owed <= 0 && a.repeats >= sureRepeats && g.lastAt-a.toppedUpAt > longest*3/2
-		if a.toppedUpAt == 0 || sure || a.begunAt <= blackoutEnd {
-			continue
-		}
-		through := l.cameThrough(g)
-		if through >= l.need(g, barely) {
-			continue
-		}
-		topUp, oldest := min(a.topUp, l.Whole(g)-through), airtime == 0
-		airtime += time.Duration(topUp * float64(l.Shard))
-		gap := repeatSpacing * airtime
-		if oldest {
-			gap = oldestSpacing * airtime
-		} else if gap > l.Delay/2 {
-			break
-		}
-		if a.owed <= 0 && !g.queued() && now-g.lastAt >= max(gap, l.Delay/repeatsPerDelay) {
-			a.owed, a.repeats = topUp, a.repeats+1
-		}
-		if a.owed > 0 {
-			return Choice{Repeat, i, min(int(math.Ceil(a.owed)), l.Run), true}
-		}
+	g := groups[0]
+	a := &g.attempts
+	if a.toppedUpAt == 0 || a.begunAt <= blackoutEnd || g.Lacks == 0 {
+		return Choice{}
+	}
+	topUp := min(a.topUp, l.Whole(g))
+	if a.owed <= 0 && !g.queued() && now-g.lastAt >= max(16*time.Duration(topUp*float64(l.Shard)), l.Delay/repeatsPerDelay) {
+		a.owed = topUp
+	}
+	if a.owed > 0 {
+		return Choice{Repeat, 0, min(int(math.Ceil(a.owed)), l.Run), true}
 	}
 	return Choice{}
 }
