@@ -68,7 +68,8 @@ func TestANewcomerTakesTheHistoryFromABackup(t *testing.T) {
 		_, err := os.Stat(o.path(".meridian/vesta-1/data/carried-history"))
 		return err != nil
 	})
-	if log, err := os.ReadFile(o.path(".meridian/vesta-1/log")); err != nil || !strings.Contains(string(log), "has all of the carried history") {
-		t.Errorf("Vesta's log doesn't say that it used the copy: %v", err)
-	}
+	labtest.Await(t, "Vesta's log to say that it used the copy", func() bool {
+		log, err := os.ReadFile(o.path(".meridian/vesta-1/log"))
+		return err == nil && strings.Contains(string(log), "has all of the carried history")
+	})
 }
