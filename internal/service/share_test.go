@@ -322,13 +322,14 @@ func TestIdleConnectionsBeyondAShareAreClosed(t *testing.T) {
 	for range share + extra {
 		calls = append(calls, idle(secret))
 	}
-	count := func() (n int) {
-		for _, call := range calls {
+	seen := map[int]bool{} // a read whose deadline passes before it begins misses a closing that an earlier one saw
+	count := func() int {
+		for i, call := range calls {
 			if closed(call) {
-				n++
+				seen[i] = true
 			}
 		}
-		return n
+		return len(seen)
 	}
 	eventually(t, "the surplus to be closed", func() bool { return count() >= extra })
 	equal(t, "closed", count(), extra)
