@@ -69,3 +69,19 @@ At the brief's peak this link is under 1% busy. But a relay that passes on a bac
 - Taking in groups behind a hole would not have shortened this run. It would have spread Mars's 27 busiest minutes over the 67 in which it took in next to nothing, and it matters once Mars is slower than its link, as with millions of accounts.
 - While the replica on the slow host made the backlog final, a command waited 15 to 60 ms there to be applied, against under 1 afterwards. We did not record when the slowest payments came.
 - The harder size has no table yet.
+
+## After sheaves and one row
+
+`bench conjunction --payments 100000000` ran three times on each side, in turns, on 32 cores. All six verified. The host withheld much of its CPU in half of them.
+
+| In order | 09e19816 | b9a5fb84 | 09e19816 | b9a5fb84 | 09e19816 | b9a5fb84 |
+|---|---|---|---|---|---|---|
+| CPU withheld, s | 1,438 | 121 | 1,605 | 1,414 | 12 | 16 |
+| Over the floor | 1.37 | 1.39 | 1.57 | 1.86 | 1.19 | 1.27 |
+| `ack_p99_ms` | 74 | 70 | 2,067 | 5,652 | 36 | 66 |
+| Largest replica, MiB | 451 | 479 | 451 | 484 | 451 | 475 |
+| Million a second in `capacity` | 1.11 | 1.12 | 1.64 | 1.10 | 1.32 | 1.56 |
+| The median of `steady`, ms | 13.5 | 8.0 | 2.3 | 21.3 | 2.3 | 2.4 |
+
+**The new build caught up later in every pair, and took about 25 MiB more.** We have not traced either. Sheaves are the first suspect, since they were expected to cost Mars's CPU at 60x, and were never timed on real processes.
+The next step is to time this case just before and after e76acc80, with each stage's share.

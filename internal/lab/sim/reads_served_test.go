@@ -121,6 +121,9 @@ func (n *stillNode) Read(context.Context) (*ledger.Ledger, error) { return n.x.l
 func (*stillNode) Confirm(context.Context, *ledger.Ledger) error  { return nil }
 func (n *stillNode) Now() entry.Time                              { return n.x.model.now }
 
+// WithCold can't wait for a file, since the simulation stands still.
+func (*stillNode) WithCold(_ context.Context, read func() error) error { return read() }
+
 func (n *stillNode) Estimate(row ledger.Row, at entry.Outpost) outlook.Estimate {
 	return n.x.at.Replica.Estimate(row, at)
 }
