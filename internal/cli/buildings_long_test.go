@@ -62,7 +62,7 @@ func TestThreeBuildingsOutlastTheLossOfTheLeaders(t *testing.T) {
 	o.awaitOutput("status --json", 0, `{"name":"c","replicas":[3],"if_lost":"survives"}`)
 
 	stop := o.keepPaying()
-	leader := o.status("")[mars].Leader
+	leader := o.led(mars).Leader
 	stops[fmt.Sprint("mars-", leader)]()
 	stops[buildings[leader-1]]()
 	o.run("pay earth:1 mars:1 1.00 --wait final", 0, "")

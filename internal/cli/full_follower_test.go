@@ -22,7 +22,7 @@ func withFullFollower(t *testing.T) (o *operator, name, address string) {
 	o = newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
-	earth := o.status("")[0]
+	earth := o.led(0)
 	slot := earth.Leader % len(earth.Replicas)
 	o.run(fmt.Sprintf("fault fill-disk earth/%d %d", slot+1, 300<<20), 0, "")
 	labtest.Await(t, "the log to pause", func() bool {
@@ -38,7 +38,7 @@ func TestAFullFollowerLeavesNoChangeOfSizeHalfDone(t *testing.T) {
 	o, full, address := withFullFollower(t)
 	refusal := "nothing has changed, since the disk of " + full
 	o.run("replica add earth --timeout 2m", 3, refusal)
-	o.run(fmt.Sprintf("replica remove earth/%d --timeout 2m", o.status("")[0].Leader), 3, refusal)
+	o.run(fmt.Sprintf("replica remove earth/%d --timeout 2m", o.led(0).Leader), 3, refusal)
 
 	// A disk can also fill while a change is under way, and its replica must still be told.
 	_, err := pinnedWithNewToken(t, o, "operator", address).SetReplicas(rig.Context(t), &api.SetReplicasRequest{})

@@ -121,6 +121,16 @@ func (o *operator) status(flags string) []outpostStatus {
 	return report.Outposts
 }
 
+// led gives an outpost's status once that names a leader. During an election, or if no replica answers in time, it names none.
+func (o *operator) led(outpost int) (s outpostStatus) {
+	o.t.Helper()
+	labtest.Await(o.t, "a leader", func() bool {
+		s = o.status("")[outpost]
+		return s.Leader > 0
+	})
+	return s
+}
+
 // awaitFinal waits for both outposts to have the two accounts and one payment in their history.
 func (o *operator) awaitFinal(flags string) (outposts []outpostStatus) {
 	o.t.Helper()

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -32,9 +33,32 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 	const pay = "pay earth:1 mars:2 5.00 --key bread --timeout "
 	o.write("sheet.csv", "reference,from,to,amount,memo\na,earth:1,mars:2,1.00,Cake\nb,earth:1,mars:1,2.00,Seeds\n")
 	o.awaitOutput("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2s", exitUnsettled, "being restored")
-	o.awaitOutput(pay+"2s", exitUnsettled, "being restored")
+	// Earth has promised, so its final history stands still. On a busy machine Mars's entries can overtake its ballot.
+	// The opening is then final, and so is beyond doubt.
+	const beforeTheOpening = 3 // two openings and the deposit
+	left := 2
+	if o.led(0).FinalPosition <= beforeTheOpening {
+		o.awaitOutput(pay+"2s", exitUnsettled, "being restored")
+		o.payTheKnownAccountOnly()
+		left = 1
+	} else {
+		t.Log("the opening became final before Earth promised")
+	}
+	o.run("outpost excuse earth --at mars --yes", 1, "a restore waits for every other")
+	o.run("outpost excuse vesta --at earth --yes", 1, "no restore of this outpost")
+	o.run("outpost excuse vesta --at mars --yes", 0, "no longer asks vesta")
+	o.run(pay+"2m", 0, "")
+	o.run("pay --file sheet.csv --run lunch --json --timeout 2m", 0, fmt.Sprintf(`"new":%d,`, left))
+	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2m", 1, "unknown_payee")
+	o.run("balance mars:2 --timeout 2m", 0, "Bakery")
+	labtest.Await(t, "mars to be ready", func() bool { return o.readiness(1) == http.StatusOK })
+	o.run("status", 0, "No entry is known to be lost")
+}
+
+// payTheKnownAccountOnly runs a sheet of two rows, of which one has a payee in doubt.
+func (o *operator) payTheKnownAccountOnly() {
 	tries := 0
-	labtest.Await(t, "the sheet's row for a known account to be paid", func() bool {
+	labtest.Await(o.t, "the sheet's row for a known account to be paid", func() bool {
 		tries++
 		var got struct{ New, Replayed, Refused int }
 		out := o.run("pay --file sheet.csv --run lunch --json --timeout 10s", exitUnsettled, "")
@@ -42,19 +66,10 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 			o.check(json.Unmarshal(out, &got))
 		}
 		if got.New+got.Replayed > 1 || got.Refused > 0 || got.Replayed > 0 && tries == 1 { // only a try that had no answer can have paid it
-			t.Fatalf("try %d gives %s", tries, out)
+			o.t.Fatalf("try %d gives %s", tries, out)
 		}
 		return got.New+got.Replayed == 1
 	})
-	o.run("outpost excuse earth --at mars --yes", 1, "a restore waits for every other")
-	o.run("outpost excuse vesta --at earth --yes", 1, "no restore of this outpost")
-	o.run("outpost excuse vesta --at mars --yes", 0, "no longer asks vesta")
-	o.run(pay+"2m", 0, "")
-	o.run("pay --file sheet.csv --run lunch --json --timeout 2m", 0, `"new":1,`)
-	o.run("pay earth:1 mars:3 5.00 --key no-such-account --timeout 2m", 1, "unknown_payee")
-	o.run("balance mars:2 --timeout 2m", 0, "Bakery")
-	labtest.Await(t, "mars to be ready", func() bool { return o.readiness(1) == http.StatusOK })
-	o.run("status", 0, "No entry is known to be lost")
 }
 
 // readiness is the status of /readyz at an outpost's first replica.

@@ -134,7 +134,7 @@ func TestATakeoverUnderLoadAndTheWayBack(t *testing.T) {
 	s.run("token revoke revoked.token", 0, "")
 
 	lost, left := []int{1, 2}, "b"
-	if s.status("")[mars].Leader > 2 {
+	if s.led(mars).Leader > 2 {
 		lost, left = []int{3, 4}, "a"
 	}
 	gone := map[string]string{"a": "b", "b": "a"}[left]
@@ -196,7 +196,7 @@ func TestThreeOfFourComeBackFromAPowerCut(t *testing.T) {
 	s := newSplit(t)
 	p := s.load()
 	p.awaitMore(t)
-	leader := s.status("")[mars].Leader
+	leader := s.led(mars).Leader
 	s.signal(syscall.SIGSTOP, 1, 2, 3, 4)
 	s.stop(1, 2, 3, 4)
 	s.reboot(1, 2, 3, 4)
