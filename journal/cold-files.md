@@ -98,7 +98,7 @@ Another model read this step and the next, and tried to break them.
 **The last holder deleted the last copy of some keys.** One replica was filling in, a second fell off the log, and the third went down. No peer was then a holder, so the second took the rule that was meant for a restore,
 and installed the first one's snapshot without its cold files. That listed two tables which the first had never fetched, and the second deleted the table into which it had merged them. Had the third disk been lost, so were those keys.
 A replica that lacks nothing now fetches everything in that case, unless the vault has the files. Mostly that costs only what it missed. After such a merge it waits for the third replica, and the outpost stops, as it did before this step.
-To go on, it would have to keep its own tables under the other's snapshot, which R28 allows and which is not built. A last holder that rejoins, and so has no snapshot, is [not covered](bugs/last-holder-rejoins.md).
+To go on, it would have to keep its own tables under the other's snapshot, which R28 allows and which is not built. A last holder that rejoins, and so has no snapshot, was [covered later](bugs/last-holder-rejoins.md).
 
 **Five replicas lost their history** in one of 50 storms, though at most two disks were being rebuilt at a time. Three were filling in, which two holders allowed. One holder was wiped while the other was down, and voted without the files, by the same rule for a restore. Then the last was wiped.
 The holders must now outnumber the disks that the group may lose. And that rule no longer applies while some voter may have the files, unless the vault has them.

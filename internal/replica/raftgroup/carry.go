@@ -25,13 +25,16 @@ func LineageOf(fs vfs.FS, dir string) (uint64, error) {
 	return id.lineage, err
 }
 
-// ReadPart gives what a stopped replica's folder has of part of a file, right or wrong.
+// ReadPart gives what a stopped replica's folder has of part of a file, or has retained of it, right or wrong.
 func ReadPart(fs vfs.FS, dir string, p transfer.Part) []byte {
 	states, _ := folder{fs, dir}.states()
 	if len(states) == 0 {
 		return nil
 	}
-	return transfer.ReadPart(fs, states[0], p, nil)
+	if data := transfer.ReadPart(fs, states[0], p, nil); p.Fits(data) {
+		return data
+	}
+	return transfer.ReadPart(fs, fs.PathJoin(dir, retainedName), p, nil)
 }
 
 // HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.

@@ -45,6 +45,8 @@ type coldFiles struct {
 	// asking counts the questions to the vault that are out. inVault is Holders.Vault, and any goroutine may read it.
 	asking  int
 	inVault atomic.Bool
+	// heldByMajority is for Group.retains, and hasRetained says that the folder of retained files is there.
+	heldByMajority, hasRetained atomic.Bool
 	// closedFor is the read that the replica is closed for. It belongs to the Raft loop.
 	closedFor *disk.ColdRead
 }
@@ -81,6 +83,7 @@ func (c *coldFiles) start(lineage uint64, dir string, files []transfer.File) err
 	if c.lineage = lineage; c.FS.Lacking() == 0 { // or else a replica that keeps closing for old data would never fill in the rest
 		c.fillAt = c.Now() + fillAfter
 	}
+	c.hasRetained.Store(c.g.folder.has(retainedName))
 	return c.Start(dir, files)
 }
 
@@ -91,10 +94,13 @@ func (c *coldFiles) mayFill() bool {
 	return g.space(g.config.Slot) == SpaceEnough && (s.HasMajority && s.Role != RoleLearner || c.Now() >= c.fillAt)
 }
 
-// donors lists the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
+// donors lists what the replica has retained, and the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
 func (c *coldFiles) donors() (donors []cold.Donor) {
 	g, lineage := c.g, c.lineage
 	s := g.status.Load()
+	if c.hasRetained.Load() {
+		donors = append(donors, cold.Donor{Name: retainedName, Ask: c.retainedDonor})
+	}
 	var partial []cold.Donor
 	add := func(slot network.Slot) {
 		if slot < 0 || slot == g.config.Slot || !s.Up[slot] {
@@ -187,7 +193,7 @@ func (c *coldFiles) lacks(dir, name string) bool {
 func (c *coldFiles) readPart(p transfer.Part, dst []byte) []byte {
 	f := c.g.folder
 	dirs, _ := f.states()
-	for _, dir := range append(dirs, f.path(incomingName)) {
+	for _, dir := range append(dirs, f.path(retainedName), f.path(incomingName)) {
 		if c.FS.Holds(f.fs.PathJoin(dir, p.Name), p.Offset, p.Offset+p.Size) {
 			if with := transfer.ReadPart(f.fs, dir, p, dst); len(with) > len(dst) {
 				return with

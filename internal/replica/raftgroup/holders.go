@@ -33,19 +33,22 @@ func (h Holders) Without(slot network.Slot) Holders {
 	return h
 }
 
-// Suffice reports whether there are two copies that are not both in one of several buildings. Each set has the slots of one building.
-func (h Holders) Suffice(buildings []network.SlotSet) bool {
+// CopiesNeeded is how many copies an outpost of so many replicas must have. The history must outlast as many lost disks as the log.
+func CopiesNeeded(replicas int) int { return max((replicas+1)/2, 2) }
+
+// Suffice reports whether there are the copies needed, and not all in one of several buildings. Each set has the slots of one building.
+func (h Holders) Suffice(replicas int, buildings []network.SlotSet) bool {
 	for _, slots := range buildings {
 		if len(buildings) > 1 && !h.Vault && h.Replicas&^slots == 0 {
 			return false
 		}
 	}
-	return h.Copies() >= 2
+	return h.Copies() >= CopiesNeeded(replicas)
 }
 
 // Spare reports whether the cold files allow a replica's disk to go. If no other replica lacks any, that is for the group's size to say.
-func (h Holders) Spare(slot network.Slot, buildings []network.SlotSet) bool {
-	return h.Filling.Without(slot) == 0 || h.Filling.Has(slot) || h.Without(slot).Suffice(buildings)
+func (h Holders) Spare(slot network.Slot, replicas int, buildings []network.SlotSet) bool {
+	return h.Filling.Without(slot) == 0 || h.Filling.Has(slot) || h.Without(slot).Suffice(replicas, buildings)
 }
 
 // holders runs on the Raft loop.
@@ -88,7 +91,7 @@ func (r *replica) mayLeaveCold(inVault bool) (may bool, from network.SlotSet) {
 	g := r.g
 	h := g.holders().Without(g.config.Slot)
 	h.Vault = inVault
-	enough := h.Suffice(g.buildings()) && h.Copies() > (g.size()-1)/2 // the history must outlast as many lost disks as the log
+	enough := h.Suffice(g.size(), g.buildings())
 	if h.Filling.Without(g.config.Slot) == 0 {
 		return enough, g.seats().All()
 	}

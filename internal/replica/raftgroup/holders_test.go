@@ -22,9 +22,19 @@ func TestWhichHolderCanBeSpared(t *testing.T) {
 		"all in the only building":  {Holders{Replicas: 0b0111, Filling: 0b1000}, []network.SlotSet{0b1111}, 0b1111},
 	} {
 		for slot := range network.Slot(4) {
-			if got := c.holders.Spare(slot, c.buildings); got != c.spared.Has(slot) {
+			if got := c.holders.Spare(slot, 4, c.buildings); got != c.spared.Has(slot) {
 				t.Errorf("%s: Spare(%d) is %v", name, slot, got)
 			}
 		}
+	}
+}
+
+func TestFiveReplicasNeedThreeCopies(t *testing.T) {
+	three := Holders{Replicas: 0b00111, Filling: 0b11000}
+	if three.Spare(0, 5, nil) {
+		t.Error("one of three holders is spared")
+	}
+	if three.Vault = true; !three.Spare(0, 5, nil) {
+		t.Error("two holders and the vault are not enough")
 	}
 }

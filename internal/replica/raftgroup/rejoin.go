@@ -43,6 +43,11 @@ func (g *Group) seekAdmission(from network.Slot, lineage uint64, ms members) {
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.trust.Known()}
 	g.reopen(func() error {
 		g.cold.Stop()
+		if g.retains() {
+			if err := g.folder.retainAll(); err != nil {
+				return err
+			}
+		}
 		if keep || g.folder.has(settingAsideName) {
 			g.log.Error("setting the data aside for `meridian backup compare`", "under", g.folder.dir, "cause", errUnproved)
 			if err := g.folder.moveAside(); err != nil {

@@ -48,7 +48,7 @@ func (r *replica) resize() {
 			continue
 		case m.joining: // it has never counted
 			m.vacant, m.joining, m.leaving = true, false, true
-		case !r.allAreLevel(others) || !r.g.hasMajority() && !m.learner || !r.g.holders().Spare(slot, r.g.buildings()):
+		case !r.allAreLevel(others) || !r.g.hasMajority() && !m.learner || !r.g.holders().Spare(slot, r.g.size(), r.g.buildings()):
 			continue
 		case slot == r.g.config.Slot:
 			if next := r.readySuccessor(); next >= 0 {

@@ -100,6 +100,12 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		for i := range s.files { // or else a peer would ask this replica for the file before it can serve
 			s.files[i].Cold = s.files[i].Cold || r.g.cold.lacks(f.state(s.generation), s.files[i].Name)
 		}
+		if r.g.retains() {
+			err = f.retainReplaced(f.state(s.generation), r.files, s.files)
+			r.g.cold.hasRetained.Store(f.has(retainedName))
+		}
+	}
+	if err == nil {
 		err = f.writeSnapshot(s)
 	}
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 // The new folder is made of hard links, so a crash at any point leaves both the old state and what was fetched. The load that
 // follows removes whichever is not needed.
 // After a fetch of the hot files, the list of those that the new folder lacks is durable before the switch.
-func (f folder) install(hotOnly bool, whole func(dir string, files []transfer.File) []transfer.File) error {
+func (f folder) install(hotOnly, retains bool, whole func(dir string, files []transfer.File) []transfer.File) error {
 	own, err := f.readSnapshot(f.path(snapshotName))
 	if err != nil {
 		return err
@@ -37,6 +37,9 @@ func (f folder) install(hotOnly bool, whole func(dir string, files []transfer.Fi
 	later, err := transfer.Assemble(f.fs, f.state(s.generation), s.files, hotOnly, fetched, ownDir, whole(ownDir, own.files))
 	if err == nil && len(later) > 0 {
 		err = cold.Defer(f.fs, f.state(s.generation), later)
+	}
+	if err == nil && retains {
+		err = f.retainReplaced(ownDir, own.files, s.files)
 	}
 	if errors.Is(err, transfer.ErrIncomplete) {
 		return nil

@@ -53,7 +53,7 @@ func cutInstall(t *testing.T, operations int) (_ *vfs.MemFS, cut bool) {
 		}
 		return nil
 	}))
-	if err := f.install(false, func(_ string, all []transfer.File) []transfer.File { return all }); operations >= 0 {
+	if err := f.install(false, false, func(_ string, all []transfer.File) []transfer.File { return all }); operations >= 0 {
 		need(t, err)
 	}
 	return fs, operations < 0

@@ -41,9 +41,6 @@ func (r *replica) onOffer(m *pb.Message) {
 		return
 	}
 	hotOnly, holders := r.mayLeaveCold(r.g.config.VaultHolds != nil && !r.coldFirst)
-	if hotOnly {
-		holders = r.g.seats().All()
-	}
 	r.fetch(r.pickSource(slotOf(m.GetFrom()), holders), hotOnly)
 }
 
@@ -212,6 +209,6 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 		// so nothing that could be committed is dropped.
 		g.log.Info("installing a snapshot", "index", point.Index)
 		hotOnly := r.hotOnly
-		g.reopen(func() error { return g.folder.install(hotOnly, g.cold.ownFiles) })
+		g.reopen(func() error { return g.folder.install(hotOnly, g.retains(), g.cold.ownFiles) })
 	}
 }

@@ -137,6 +137,7 @@ func (g *Group) publish() {
 		g.majorityAt = g.ticks
 	}
 	s.CutOff, s.Health, s.Holders, s.Stuck = g.cutOff(), g.verdicts, g.holders(), g.cold.Stuck()
+	g.cold.followHolders(s.Holders)
 	if s.Removed = g.isRemoved(s); s.Removed && !g.status.Load().Removed {
 		g.log.Warn("this replica serves nothing", "because", whyRemoved)
 	}

@@ -14,12 +14,12 @@ import (
 const stuckFor = 5 * time.Second
 
 // historyAlarm speaks only while some replica is fetching the history (R28). At other times, a missing copy has an alarm of its own.
-func historyAlarm(replicas status.Members, holders raftgroup.Holders) string {
+func historyAlarm(replicas status.Members, holders raftgroup.Holders, size int) string {
 	if stuck := replicas.Where(func(m status.Member) bool { return m.Cold.Stuck >= stuckFor }); stuck != 0 {
 		return fmt.Sprintf("no other replica and no vault gives replica %d the old data that it lacks, so requests that need that are turned away; "+
 			"start the replicas that are down, or bring the vault back", stuck.First().Number())
 	}
-	if holders.Filling != 0 && holders.Copies() < 2 {
+	if holders.Filling != 0 && holders.Copies() < raftgroup.CopiesNeeded(size) {
 		return fmt.Sprintf("the oldest history is known to be whole in only %d of the replicas and the vault, until replica %d has fetched it; "+
 			"replace no replica, and keep the vault where it is", holders.Copies(), holders.Filling.First().Number())
 	}

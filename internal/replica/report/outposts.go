@@ -129,7 +129,7 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 	if detail := r.Vault.Alarm(replicas, o.VaultLag, g.HasMajority); detail != "" {
 		alarm(status.AlarmVault, "%s", detail)
 	}
-	if detail := historyAlarm(replicas, g.Holders); detail != "" {
+	if detail := historyAlarm(replicas, g.Holders, g.Members.Count()); detail != "" {
 		alarm(status.AlarmHistory, "%s", detail)
 	}
 	if replicas.At(r.Slot).ReceiverSilent {

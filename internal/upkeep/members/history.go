@@ -14,9 +14,9 @@ import (
 func historyAtRisk(site network.Outpost, old lab.Replica, voters map[network.Slot]*api.Status) string {
 	for slot := range site.Listed().All() {
 		holders := holdersIn(voters[slot])
-		if !holders.Spare(old.Slot, site.ByBuilding()) {
-			return fmt.Sprintf("replica %d is still fetching the history, and without %s that would have fewer than two copies that fail apart",
-				holders.Filling.Without(old.Slot).First().Number(), old.Name)
+		if !holders.Spare(old.Slot, site.Listed().Count(), site.ByBuilding()) {
+			return fmt.Sprintf("replica %d is still fetching the history, and without %s that would have fewer than %d copies that fail apart",
+				holders.Filling.Without(old.Slot).First().Number(), old.Name, raftgroup.CopiesNeeded(site.Listed().Count()))
 		}
 	}
 	return ""

@@ -20,6 +20,8 @@ const (
 	maxUrgent = 256
 	// An extent that no donor had is not asked for again within retryPause.
 	retryPause = 500 * time.Millisecond
+	// Wrong bytes count as none after misledFor. A donor may have retained a file that it never had whole.
+	misledFor = time.Minute
 	// listEvery is how often the list of files is written while it shrinks. A restart reads again what was finished since.
 	listEvery = 5 * time.Second
 )
@@ -293,7 +295,7 @@ func (f *Filler) noteFailure(j *job, now time.Duration) {
 		f.restUntil = max(f.restUntil, now+retryPause/5) // every donor may be away
 		f.stuckSince.CompareAndSwap(nil, &now)
 	}
-	if f.failures[j.spot], f.retryAt = (failure{was.first, now}), now+retryPause; j.denied {
+	if f.failures[j.spot], f.retryAt = (failure{was.first, now}), now+retryPause; j.denied || j.misled && now >= was.first+misledFor {
 		f.OnDenied(now - was.first)
 	}
 }

@@ -34,8 +34,8 @@ type job struct {
 
 	donors []Donor
 	data   []byte
-	// denied says that a Whole donor doesn't have the bytes.
-	denied bool
+	// denied says that a Whole donor doesn't have the bytes, and misled that one gave others.
+	denied, misled bool
 }
 
 func (j *job) start() {
@@ -86,6 +86,7 @@ func (j *job) take(offset int64, data []byte) {
 	j.data = append(j.data, data...)
 	last := int64(len(j.data)) == whole.Size
 	if last && !j.spot.Holds(whole.Offset, j.data) {
+		j.misled = j.misled || j.donors[0].Whole
 		j.nextDonor()
 	} else if err := j.write(offset, data); err != nil {
 		f.ended(j, err)
