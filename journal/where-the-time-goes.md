@@ -85,3 +85,8 @@ At the brief's peak this link is under 1% busy. But a relay that passes on a bac
 
 **The new build caught up later in every pair, and took about 25 MiB more.** We have not traced either. Sheaves are the first suspect, since they were expected to cost Mars's CPU at 60x, and were never timed on real processes.
 The next step is to time this case just before and after e76acc80, with each stage's share.
+
+## At full size, with sheaves and parcels
+
+The questions: what does the brief's conjunction take now, without and with references, and does Ceres still start late? Does the harder size come within 1.10 times its floor, with a p99 of 25 ms, when the leaders of both ends are killed in the catch-up?
+One machine has neither the disk nor the cores, so the test beds are those above: 17 machines for the brief's size, and 26 for the harder one.

@@ -104,7 +104,9 @@ var (
 	// Unsealed is the outpost's own full blocks that wait to be written.
 	Unsealed = declare(Part{Name: "unsealed", Least: 4 * MiB, Most: 16 * MiB, Rank: Urgent})
 	// Blocks keeps what one step ingests until the next has merged it.
-	Blocks  = declare(Part{Name: "blocks", Least: 8 * MiB, Most: 48 * MiB, Rank: Cache})
+	Blocks = declare(Part{Name: "blocks", Least: 8 * MiB, Most: 48 * MiB, Rank: Cache})
+	// Stamps has the stamps of 32 blocks.
+	Stamps  = declare(Part{Name: "stamps", Least: 1 * MiB})
 	Trainer = declare(Part{Name: "trainer", Least: 45 * MiB})
 	// StoredModels has room for six models with habits, and always for one.
 	StoredModels = declare(Part{Name: "stored_models", Least: 8 * MiB, Most: 40 * MiB, PerGiB: 16 * MiB, Rank: Reader})

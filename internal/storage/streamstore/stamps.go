@@ -28,9 +28,26 @@ func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 	if k == st.sealed.blocks {
 		k += uint64(sort.Search(len(st.full), func(i int) bool { return st.full[i].last > stamp }))
 	}
-	entries, err := st.entries(k)
-	within := sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp })
+	within, err := st.countIn(k, stamp)
 	return firstOf(k) - 1 + entry.Number(within), err
+}
+
+// countIn is how many entries of block k are stamped at or below stamp. Gauges and advices ask about the same few
+// blocks again and again, while a catch-up flushes the decoded ones. So the stamps of those blocks have their own cache.
+func (v *state) countIn(k uint64, stamp entry.Stamp) (int, error) {
+	stamps, kept := v.store.stamps.get(v.key(k))
+	if !kept || k >= v.sealed.blocks {
+		entries, err := v.entries(k)
+		if err != nil || k >= v.sealed.blocks {
+			return sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp }), err
+		}
+		stamps = make([]entry.Stamp, len(entries))
+		for i := range entries {
+			stamps[i] = entries[i].Stamp
+		}
+		v.store.stamps.put(v.key(k), stamps)
+	}
+	return sort.Search(len(stamps), func(i int) bool { return stamps[i] > stamp }), nil
 }
 
 // runAfter is the first run that ends after a stamp, or the open one.

@@ -88,6 +88,7 @@ type Store struct {
 
 	recycler     recycler
 	decoded      *cache[decoded]
+	stamps       *cache[[]entry.Stamp]
 	storedModels *cache[*model]
 	training     training
 	binder       binder
@@ -161,6 +162,7 @@ func newStore(files *directory, o Options) *Store {
 		caps:         productionCaps,
 		files:        files,
 		decoded:      newCache(o.Memory.Share(memory.Blocks), 4, decoded.size),
+		stamps:       newCache(o.Memory.Share(memory.Stamps), 1, func(stamps []entry.Stamp) int { return 8 * len(stamps) }),
 		storedModels: newCache(o.Memory.Share(memory.StoredModels), 1, (*model).size),
 		training:     training{share: o.Memory.Share(memory.Trainer), trained: o.Memory.Share(memory.NewModels)},
 	}
