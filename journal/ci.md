@@ -81,3 +81,18 @@ The demo verified in under two minutes there. With an empty build cache, compili
 `TestAConnectionThatIsResetDuringPay` once waited in vain after pressing "Send again". The page first says that the outpost does not answer, and then, in a longer
 sentence, that it is answering. That moves the button down by 22 pixels, and it is 34 high. A click that was aimed before the change and made after it sent nothing, and left
 exactly the text that the failed run had logged. Every click by selector is now made again until it lands, and one that misses does nothing to what it hits.
+
+## The third round
+
+A model did this too. With sheaves, details and cold files, a run took 1,067 core-minutes, and 70 minutes on a host that gave it about 15 cores.
+
+The longest seeds spent 19 to 54% of their time in `View.CountAt`, which decoded a whole block to search its stamps. The gauges of the links' loads, the look for backlogs and the advices each ask about the same few blocks,
+and a catch-up flushes the cache of decoded blocks in between. That was the product's own waste, and the advices paid it on the apply loop. The stamps of 32 blocks now have a cache of their own, of 1 MiB.
+
+| CPU seconds, one rough run each | Before | After |
+|---|---|---|
+| `TestSickMachines/55` | 118 | 92 |
+| `TestLopsidedNetworks/56` | Stopped at 167 | 96 |
+| `TestRandomBacklogs/55` | Stopped at 166 | 139 |
+
+The simulated disks fail by the count of reads, so these need not be the same runs before and after.
