@@ -64,6 +64,8 @@ type Entry struct {
 	SpendableBy *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=spendable_by,json=spendableBy,proto3" json:"spendable_by,omitempty"`
 	// The payment that this one pays back.
 	RefundOf string `protobuf:"bytes,40,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"`
+	// Set beside refund_of if a bank or an operator has returned that payment: an ISO 20022 code, such as "AC06".
+	ReturnReason string `protobuf:"bytes,60,opt,name=return_reason,json=returnReason,proto3" json:"return_reason,omitempty"`
 	// The hold that this payment captures, or that this "void" ends.
 	Hold string `protobuf:"bytes,41,opt,name=hold,proto3" json:"hold,omitempty"`
 	// What a hold reserves, and until when. The entry that ends the hold repeats both.
@@ -239,6 +241,13 @@ func (x *Entry) GetSpendableBy() *timestamppb.Timestamp {
 func (x *Entry) GetRefundOf() string {
 	if x != nil {
 		return x.RefundOf
+	}
+	return ""
+}
+
+func (x *Entry) GetReturnReason() string {
+	if x != nil {
+		return x.ReturnReason
 	}
 	return ""
 }
@@ -2534,7 +2543,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xc6\a\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xeb\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2558,7 +2567,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"unreleased\x18\x10 \x01(\bR\n" +
 	"unreleased\x12=\n" +
 	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\x12\x1b\n" +
-	"\trefund_of\x18( \x01(\tR\brefundOf\x12\x12\n" +
+	"\trefund_of\x18( \x01(\tR\brefundOf\x12#\n" +
+	"\rreturn_reason\x18< \x01(\tR\freturnReason\x12\x12\n" +
 	"\x04hold\x18) \x01(\tR\x04hold\x12\"\n" +
 	"\n" +
 	"held_minor\x18* \x01(\x03H\x00R\theldMinor\x88\x01\x01\x129\n" +

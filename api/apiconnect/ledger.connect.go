@@ -50,6 +50,8 @@ const (
 	LedgerListHoldsProcedure = "/meridian.v1.Ledger/ListHolds"
 	// LedgerRefundProcedure is the procedure name of the Ledger's Refund RPC.
 	LedgerRefundProcedure = "/meridian.v1.Ledger/Refund"
+	// LedgerReturnPaymentProcedure is the procedure name of the Ledger's ReturnPayment RPC.
+	LedgerReturnPaymentProcedure = "/meridian.v1.Ledger/ReturnPayment"
 	// LedgerCancelPaymentProcedure is the procedure name of the Ledger's CancelPayment RPC.
 	LedgerCancelPaymentProcedure = "/meridian.v1.Ledger/CancelPayment"
 	// LedgerGetBalanceProcedure is the procedure name of the Ledger's GetBalance RPC.
@@ -241,6 +243,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Refund"),
 			Procedure:  LedgerRefundProcedure,
+		}
+	})
+	ledgerReturnPaymentSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ReturnPayment"),
+			Procedure:  LedgerReturnPaymentProcedure,
 		}
 	})
 	ledgerCancelPaymentSpec = sync.OnceValue(func() connect.Spec {
@@ -620,6 +629,8 @@ type LedgerClient interface {
 	ListHolds(context.Context, *api.ListHoldsRequest) (*api.HoldList, error)
 	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
+	// ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details.
+	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -797,6 +808,8 @@ type LedgerHandler interface {
 	ListHolds(context.Context, *api.ListHoldsRequest) (*api.HoldList, error)
 	// Refund pays back some or all of a payment. Call it at the home of that payment's payee.
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
+	// ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details.
+	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -914,6 +927,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerReleaseHoldSpec(), Handler: adapter.releaseHold},
 		connect.Method{Spec: ledgerListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerRefundSpec(), Handler: adapter.refund},
+		connect.Method{Spec: ledgerReturnPaymentSpec(), Handler: adapter.returnPayment},
 		connect.Method{Spec: ledgerCancelPaymentSpec(), Handler: adapter.cancelPayment},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
@@ -1047,6 +1061,10 @@ func (UnimplementedLedgerHandler) ListHolds(context.Context, *api.ListHoldsReque
 
 func (UnimplementedLedgerHandler) Refund(context.Context, *api.RefundRequest) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Refund is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ReturnPayment is not implemented")
 }
 
 func (UnimplementedLedgerHandler) CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
@@ -1340,6 +1358,14 @@ func (c *ledgerClient) ListHolds(ctx context.Context, req *api.ListHoldsRequest)
 func (c *ledgerClient) Refund(ctx context.Context, req *api.RefundRequest) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerRefundSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ReturnPayment(ctx context.Context, req *api.ReturnPaymentRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerReturnPaymentSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1873,6 +1899,18 @@ func (h ledgerHandler) refund(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.Refund(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) returnPayment(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ReturnPaymentRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReturnPayment(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type commands struct {
 	Payment   paymentCommand   `cmd:"" group:"money" help:"Show how far a payment has come, or cancel its key."`
 	Hold      holdCommand      `cmd:"" group:"money" help:"Reserve money, and then pay or free it."`
 	Refund    refundCommand    `cmd:"" group:"money" help:"Pay back some or all of a payment."`
+	Return    returnCommand    `cmd:"" group:"money" help:"Send a credit back to its payer, as the payee's bank."`
 	Balance   balanceCommand   `cmd:"" group:"money" help:"Show an account's balance, now or in the past."`
 	Statement statementCommand `cmd:"" group:"money" help:"List or follow an account's entries."`
 	Account   accountCommand   `cmd:"" group:"money" help:"Open, fund, freeze, rename, limit and close accounts."`

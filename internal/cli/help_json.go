@@ -52,6 +52,7 @@ Links are in link_states[], planned_links[] and links[]. A link's catch_up_s is 
 For a sheet it prints tokens, file and key. That file is CSV with account, id, expires_at, and token or link. Repeating the command with its --key gives the same tokens, unless the outpost has been restored.`,
 
 	"refund":       "the fields of 'pay', with refund_of.",
+	"return":       "the fields of 'pay', with refund_of and return_reason.",
 	"hold list":    "holds[] and count.",
 	"balance":      "final_minor, pending_in_minor and pending_out_minor. The account's home adds available_minor, held_minor, dated_in_minor, cleared_ahead_minor and frozen. --as-of adds period_final.",
 	"account list": "accounts[], count and total_minor.",

@@ -17,13 +17,14 @@ import (
 // terms is what an entry says of a hold or a refund.
 type terms struct {
 	RefundOf  string    `json:"refund_of,omitempty"`
+	Returned  string    `json:"return_reason,omitempty"`
 	Hold      string    `json:"hold,omitempty"`
 	Held      int64     `json:"held_minor,string,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 func termsOf(e *api.Entry) terms {
-	return terms{e.GetRefundOf(), e.GetHold(), e.GetHeldMinor(), optionalTime(e.GetExpiresAt())}
+	return terms{e.GetRefundOf(), e.GetReturnReason(), e.GetHold(), e.GetHeldMinor(), optionalTime(e.GetExpiresAt())}
 }
 
 // complete fills in an accepted request's receipt from its entry, since the outpost worked some of that out. The receipt is good without it.

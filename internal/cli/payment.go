@@ -185,6 +185,8 @@ func (r *paymentReport) write(w io.Writer) {
 
 func (r *paymentReport) writeTerms(rows io.Writer) {
 	switch {
+	case r.Returned != "":
+		fmt.Fprintf(rows, "Return of\t%s, for the reason %s\n", r.RefundOf, r.Returned)
 	case r.RefundOf != "":
 		fmt.Fprintf(rows, "Refund of\t%s\n", r.RefundOf)
 	case r.Hold != "":

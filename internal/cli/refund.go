@@ -31,7 +31,7 @@ func (c *refundCommand) Run(ctx context.Context, env *Env) error {
 	if err = cmp.Or(err, checkText("--memo", c.Memo), c.checkDetails()); err != nil {
 		return err
 	}
-	r, err := c.send(ctx, env, func() (*client.Client, error) { return c.payeesHome(ctx, env) }, func(home *client.Client, key string) (*api.Answer, error) {
+	r, err := c.send(ctx, env, func() (*client.Client, error) { return env.recipientOf(ctx, c.Payment) }, func(home *client.Client, key string) (*api.Answer, error) {
 		return home.Refund(ctx, &api.RefundRequest{
 			Key: key, Id: c.Payment, AmountMinor: amount, Memo: c.Memo, AllowDuplicate: c.AllowDuplicate,
 			Uetr: c.UETR, EndToEndId: c.EndToEndID, Remittance: c.Remittance,
@@ -43,13 +43,14 @@ func (c *refundCommand) Run(ctx context.Context, env *Env) error {
 	return r.report(env, "refunded "+c.Payment+r.paid())
 }
 
-// payeesHome has to look the payment up, since an id names only the payer's home. With a token it asks only that token's outpost.
-func (c *refundCommand) payeesHome(ctx context.Context, env *Env) (*client.Client, error) {
-	asked, err := env.makerOf(ctx, c.Payment)
+// recipientOf gives the home of the account that an entry is addressed to. It has to look the entry up, since
+// an id names only the outpost that made it. With a token it asks only that token's outpost.
+func (env *Env) recipientOf(ctx context.Context, id string) (*client.Client, error) {
+	asked, err := env.makerOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	found, err := asked.GetPayment(ctx, &api.GetPaymentRequest{Id: c.Payment, Unreleased: true})
+	found, err := asked.GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
 	if err != nil || found.Entry.To == "" {
 		return asked, err
 	}

@@ -417,6 +417,8 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row, ch
 // aside says what the table's columns leave out of an entry.
 func aside(e *api.Entry) string {
 	switch {
+	case e.ReturnReason != "":
+		return "(return of " + e.RefundOf + ", " + e.ReturnReason + ") "
 	case e.RefundOf != "":
 		return "(refund of " + e.RefundOf + ") "
 	case e.Hold != "":

@@ -41,6 +41,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerCaptureHoldProcedure:       payer,
 	apiconnect.LedgerReleaseHoldProcedure:       payer,
 	apiconnect.LedgerRefundProcedure:            payer,
+	apiconnect.LedgerReturnPaymentProcedure:     managerPayment,
 	apiconnect.LedgerCancelPaymentProcedure:     payer,
 	apiconnect.LedgerGetPaymentProcedure:        reader,
 	apiconnect.LedgerLookUpKeysProcedure:        reader,

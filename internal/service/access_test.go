@@ -107,6 +107,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"CaptureHold":       {"other " + payers, `{"key":"KEY","id":"` + held.Id + `"}`},
 		"ReleaseHold":       {"other " + payers, `{"key":"KEY","id":"` + held.Id + `"}`},
 		"Refund":            {payers, `{"key":"KEY","id":"` + sale.Id + `"}`},
+		"ReturnPayment":     {operators, `{"key":"KEY","reason":"AC06","id":"` + sale.Id + `"}`},
 		"CancelPayment":     {payers, `{"key":"KEY","payer":"earth-1:1"}`},
 		"CloseAccount":      {operators, `{"key":"KEY","account":"earth-1:4","forward_to":"earth-1:2"}`},
 		"RenameAccount":     {operators, `{"key":"KEY","account":"earth-1:1","name":"Ada"}`},

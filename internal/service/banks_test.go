@@ -94,6 +94,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 		"key": `"first"`, "amount_minor": "5", "role": `"holder"`, "within": `"3600s"`, "release_after": `"3600s"`, "since": `{"position":1}`,
 		"forward_to": `"earth-1:40000"`, "RenameAccountRequest.name": `"Mine"`, "per_day_minor": "5",
 		"id": quoted(paid.Id), "payment": "{}", "payments": "{}", "keys": "{}", "like": "{}",
+		"ReturnPaymentRequest.reason":  `"AC06"`,
 		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "",
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),
 		"IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",

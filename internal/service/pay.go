@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -222,5 +223,5 @@ func (s *payments) submitOne(ctx context.Context, procedure string, in proto.Mes
 
 // pays reports whether any token that may pay can make requests of a kind. The others are staff's, and each is logged.
 func pays(kind entry.Kind) bool {
-	return kind == entry.Payment || kind == entry.Hold || kind == entry.Void || !kind.Valid()
+	return kind == entry.Payment || kind == entry.Hold || kind == entry.Void || !kind.Valid() && kind != request.Return
 }

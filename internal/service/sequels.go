@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// namedEntry is the entry that a request names, and how long it took to find with its sequels.
+// namedEntry is the entry that a request names, with its details, and how long it took to find with its sequels.
 type namedEntry struct {
 	ledger.Row
 	took time.Duration
@@ -34,7 +35,9 @@ func (s *payments) named(ctx context.Context, id string) (e namedEntry, _ error)
 		if err == nil {
 			_, err = l.SequelsOf(found.Row.ID())
 		}
-		return namedEntry{found.Row, time.Since(began)}, err
+		took, rows := time.Since(began), []ledger.Row{found.Row}
+		err = cmp.Or(err, l.AddDetails(rows, nil))
+		return namedEntry{rows[0], took}, err
 	})
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = rpc.Problemf(api.ReasonNotFound, "%s knows of no entry %s that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home), id)
@@ -44,16 +47,16 @@ func (s *payments) named(ctx context.Context, id string) (e namedEntry, _ error)
 
 // refunded finds the payment that a refund names. If a restore has ended that id and kept the refund,
 // the refund's own entry gives the payment's fields, so that a retry still gets the first answer.
-func (s *payments) refunded(ctx context.Context, in *api.RefundRequest) (namedEntry, error) {
-	paid, ended := s.named(ctx, in.Id)
+func (s *payments) refunded(ctx context.Context, text, key string) (namedEntry, error) {
+	paid, ended := s.named(ctx, text)
 	if problem, ok := errors.AsType[*rpc.Problem](ended); !ok || problem.Reason != api.ReasonLost && problem.Reason != api.ReasonRemade {
 		return paid, ended
 	}
-	id, err := s.net().ParseID(in.Id)
+	id, err := s.net().ParseID(text)
 	if err != nil {
 		return paid, err
 	}
-	refund, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, in.Key) })
+	refund, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, key) })
 	if errors.Is(err, ledger.ErrNotFound) || err == nil && !callerOf(ctx).Reads(refund.From) {
 		return paid, ended
 	}

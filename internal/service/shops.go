@@ -101,19 +101,36 @@ func (s *payments) Refund(ctx context.Context, in *api.RefundRequest) (*api.Answ
 	if problem != nil {
 		return nil, problem
 	}
-	paid, err := s.refunded(ctx, in)
-	switch err = cmp.Or(err, checkPart(in.AmountMinor)); {
-	case err != nil:
+	paid, r, err := s.payingBack(ctx, in, token.Pay)
+	if err = cmp.Or(err, checkPart(in.AmountMinor)); err != nil {
 		return nil, err
-	case paid.Kind != entry.Payment:
-		return nil, rpc.Problemf(request.NotRefundable.String(), "%s is an entry of the kind %q, and only a payment or a hold's capture can be refunded", in.Id, paid.Kind)
-	case !callerOf(ctx).May(token.Pay, paid.To):
-		return nil, rpc.Problemf(api.ReasonForbidden, "only a token that may pay from %s can refund %s", s.net().FormatAccount(paid.To), in.Id)
 	}
-	return s.submitSequel(ctx, apiconnect.LedgerRefundProcedure, in, paid.took, ledger.Request{
-		Kind: request.Refund, From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
-		Key: in.Key, Memo: cmp.Or(in.Memo, paid.Memo), AllowDuplicate: in.AllowDuplicate, Details: details,
-	})
+	r.Kind, r.Details = request.Refund, details
+	return s.submitSequel(ctx, apiconnect.LedgerRefundProcedure, in, paid.took, r)
+}
+
+// payback is a refund's or a return's request.
+type payback interface {
+	GetId() string
+	GetKey() string
+	GetAmountMinor() int64
+	GetMemo() string
+	GetAllowDuplicate() bool
+}
+
+// payingBack finds a payment on whose payee the caller is allowed an act, and begins the request to pay it back.
+func (s *payments) payingBack(ctx context.Context, in payback, act token.Act) (paid namedEntry, r ledger.Request, err error) {
+	switch paid, err = s.refunded(ctx, in.GetId(), in.GetKey()); {
+	case err != nil:
+	case paid.Kind != entry.Payment:
+		err = rpc.Problemf(request.NotRefundable.String(), "%s is an entry of the kind %q, and only a payment or a hold's capture can be paid back", in.GetId(), paid.Kind)
+	case !callerOf(ctx).May(act, paid.To):
+		err = rpc.Problemf(api.ReasonForbidden, "only a token that may %s %s can pay %s back", act, s.net().FormatAccount(paid.To), in.GetId())
+	}
+	return paid, ledger.Request{
+		From: paid.To, To: paid.From, Of: new(paid.ID()), Amount: entry.Amount(in.GetAmountMinor()),
+		Key: in.GetKey(), Memo: cmp.Or(in.GetMemo(), paid.Memo), AllowDuplicate: in.GetAllowDuplicate(),
+	}, err
 }
 
 // describeTerms adds what an entry says of a hold, a refund or a limit.
@@ -129,7 +146,7 @@ func (s *wording) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 			out.Hold = s.net().FormatID(x.Other)
 		}
 	case row.RefundOf() != entry.ID{}:
-		out.RefundOf = s.net().FormatID(x.Other)
+		out.RefundOf, out.ReturnReason = s.net().FormatID(x.Other), row.ReturnReason().String()
 	}
 	return out
 }

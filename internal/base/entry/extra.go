@@ -17,12 +17,12 @@ type Extra struct {
 	Release Time
 	// Other is an entry that this one refers to, or the zero ID.
 	Other ID
-	// Last and Final are set in a Release, and make up its Reach with the time above.
+	// Last and Final are set in a Release, and make up its Reach with the time above. A return has its reason in Last.
 	Last, Final Stamp
 	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold expires.
 	Sum   Amount
 	Until Time
-	// OfBank says that the account's bank has made a Freeze, a Limit or a Close, and may undo it.
+	// OfBank says that the account's bank has made a Freeze, a Limit or a Close, and may undo it. It marks its returns too.
 	OfBank bool
 	// Detailed, from format 7 on, says that the entry has Details.
 	Detailed bool

@@ -22,6 +22,7 @@ export function title(entry, account, named) {
   if (entry.kind === "void") return [`Hold of ${amount(entry.held_minor)} `, other, " ended unpaid"];
   if (entry.kind === "close") return own ? ["Account closed into ", named(entry.to)] : [named(entry.from), " closed into this account"];
   if (entry.kind === "limit") return entry.per_day_minor ? `Daily limit set to ${amount(entry.per_day_minor)}` : "Daily limit";
+  if (entry.return_reason) return own ? ["Returned to ", named(entry.to)] : ["Returned by the bank of ", named(entry.from)];
   if (entry.refund_of) return own ? ["Refund to ", named(entry.to)] : ["Refund ", other];
   if (entry.kind !== "payment") return KINDS[entry.kind] ?? entry.kind;
   if (entry.from === entry.to) return `${amount(entry.amount_minor)} to this same account`;
@@ -118,7 +119,8 @@ export function details(found, status, named, balance) {
       ["The hold is", entry.kind === "hold" && [found.hold_state || "not known to have ended", found.ended_by && [", as ", named(found.ended_by)]]],
       ["Expires", entry.kind === "hold" && !found.ended_by && `${moment(entry.expires_at)} UTC`],
       ["Ends the hold", named(entry.hold)],
-      ["Refund of", named(entry.refund_of)],
+      [entry.return_reason ? "Return of" : "Refund of", named(entry.refund_of)],
+      ["The bank's reason", entry.return_reason],
       ["Refunded so far", BigInt(found.refunded_minor ?? 0) > 0n && money(found.refunded_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
       ["Due", entry.release_at && `${moment(entry.release_at)} UTC`],

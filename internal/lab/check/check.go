@@ -40,10 +40,10 @@ const (
 	RuleDates        Rule = "dates"           // a restore dates nothing in a period that was final, no cover after its spending, and leaves no balance by date negative
 	RuleFeed         Rule = "feed"            // a bank's feed has each entry of its accounts once as final, at most once before, with its key, and no other that it doesn't take back
 	RuleDeposits     Rule = "deposits"        // a bank's net deposits are what the history adds up to, and within its limit
-	RuleFreeze       Rule = "freeze"          // a bank can lift its own freeze, and can neither lift an operator's nor make it its own
+	RuleFreeze       Rule = "freeze"          // a bank can lift its own freeze, and can't lift an operator's, make it its own or return a credit through it
 	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
 	RuleHold         Rule = "hold"            // held money is not spent, and a hold ends once: by its expiry, and for no more than its sum
-	RuleRefund       Rule = "refund"          // refunds go back to their payment's payer, and together don't pass it
+	RuleRefund       Rule = "refund"          // refunds and returns go back to their payment's payer, and together don't pass it
 	RuleClosed       Rule = "closed"          // a closed account only forwards its money, and its home takes no new payment to it
 	RuleName         Rule = "name"            // every outpost gives an account the name of its last rename
 	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit, and its home shows the last that was set
@@ -73,6 +73,8 @@ type Checker struct {
 	// AnswersTellArrivals says that every answer's Reach has its Arrived. Pending credits are then kept in memory.
 	// Otherwise an outpost that has chosen credit on arrival is allowed the credits that Held has shown it to hold.
 	AnswersTellArrivals bool
+	// FreezesUnrecorded says that clients report no freezes. After a restore, a freeze's retry is made again if that changes nothing, so no answers could account for them.
+	FreezesUnrecorded bool
 	// StretchEntries, if set, is how many entries of a history can be read again by themselves. It is for tests.
 	StretchEntries entry.Position
 

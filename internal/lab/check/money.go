@@ -101,8 +101,10 @@ func (r *replay) credit(e *record) {
 
 func (r *replay) debit(ctx context.Context, e *record) error {
 	a := r.own(e, e.from)
-	if a.frozen && !r.forwards(e) {
+	if a.frozen && !r.forwards(e) && !e.returns() {
 		r.fail(RuleAuthority, "%s debits %s, which is frozen", r.id(e), r.network.FormatAccount(e.from))
+	} else if a.byOperator && e.returns() && e.extras.Fields().OfBank {
+		r.fail(RuleFreeze, "%s is a bank's return from %s, which an operator has frozen", r.id(e), r.network.FormatAccount(e.from))
 	}
 	a.balance -= e.amount
 	switch {

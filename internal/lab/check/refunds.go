@@ -15,6 +15,12 @@ type refunded struct {
 	first, last entry.Position
 }
 
+// returns reports whether an entry is a refund that has a reason (R31). It is held to every rule of refunds.
+func (r *record) returns() bool {
+	x := r.extras.Fields()
+	return r.kind == entry.Payment && x.Other != entry.ID{} && x.Sum == 0 && x.Until == 0 && x.Last != 0
+}
+
 func (r *replay) noteRefund(e *record, of entry.ID) {
 	sum, seen := r.terms.refunds[of]
 	if !seen {

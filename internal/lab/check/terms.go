@@ -54,7 +54,7 @@ func (r *record) held() entry.Amount {
 // unasked reports whether an outpost made an entry by itself, as it ended an expired hold or emptied a closed account.
 func (r *replay) unasked(e *record) bool {
 	switch {
-	case e.kind == entry.Roster, r.roster.windingUp.Has(e.stream) && e.kind != entry.Payment && string(e.memo) == entry.LeavingMemo:
+	case e.kind == entry.Roster, e.kind == entry.Freeze && r.FreezesUnrecorded, r.roster.windingUp.Has(e.stream) && e.kind != entry.Payment && string(e.memo) == entry.LeavingMemo:
 		return true
 	case e.kind == entry.Void:
 		return string(e.memo) == entry.ExpiryMemo
@@ -119,7 +119,9 @@ func (r *replay) followTerms(e *record) {
 			pays = 0
 		}
 	case e.kind == entry.Payment && x.Other != entry.ID{}:
-		r.noteRefund(e, x.Other)
+		if r.noteRefund(e, x.Other); e.returns() {
+			pays = 0
+		}
 	}
 	if e.kind < entry.Close && len(r.terms.managed) > 0 {
 		r.checkClosed(e, x)

@@ -37,6 +37,7 @@ type clients struct {
 	details *detailsLoad
 	datedLoad
 	shopLoad
+	schemeLoad
 }
 
 const (
@@ -151,7 +152,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
 			w.Must(w.attempts.Add(&attempt))
-		} else if first && a.Reason != ledger.DepositLimit && (!freezes || a.Reason != request.FrozenByOperator) && a.Reason != request.OutpostLeaving {
+		} else if first && a.Reason != ledger.DepositLimit && (!freezes || a.Reason != request.FrozenByOperator && a.Reason != request.AccountClosed) && a.Reason != request.OutpostLeaving {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
 			if !freezes {
 				w.noteOpened(a.Account)
@@ -332,7 +333,7 @@ func (w *World) Load(bulkRows int) (stop func()) {
 			w.read(machines[w.rand.IntN(len(machines))], func(error) {})
 		case w.shopping && dice%2 == 0:
 			for _, r := range w.shopRequests(home) {
-				w.Submit(&ledger.Batch{Requests: []ledger.Request{r}})
+				w.Submit(alone(r))
 			}
 		case dice < 80:
 			c := w.Pay(w.PoorAccount(home), w.PoorAccount(w.anyOutpost()), 1+entry.Amount(w.rand.IntN(poor)))

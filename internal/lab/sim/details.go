@@ -52,7 +52,7 @@ func (w *World) AddDetails() {
 
 // someDetails gives the details of a request that has its key. It draws nothing, so that other worlds stay as they are.
 func (w *World) someDetails(r *ledger.Request) *entry.Details {
-	if w.details == nil || r.Kind != entry.Payment && r.Kind != entry.Hold && r.Kind != request.Capture && r.Kind != request.Refund {
+	if w.details == nil || r.Kind != entry.Payment && r.Kind != entry.Hold && r.Kind != request.Capture && r.Kind != request.Refund && !r.NeedsV7() {
 		return nil
 	}
 	sum := xxh3.HashString128(r.Key)

@@ -45,6 +45,8 @@ type Variant struct {
 	Banks bool
 	// Shops has them place and end holds, refund, cancel keys, and close, rename and limit accounts.
 	Shops bool
+	// Scheme, beside Shops, has banks and operators freeze accounts and return their credits.
+	Scheme bool
 	// LongTexts has them send the longest memos and names.
 	LongTexts bool
 	// Cold begins a storm with a history that is long enough to have cold files, which are slow to fetch.

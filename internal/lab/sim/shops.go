@@ -32,7 +32,7 @@ func fieldsOf(r *ledger.Request) check.Fields {
 		f.Held, f.Amount, f.Release = r.Amount, 0, 0
 	case entry.Limit:
 		f.Amount = 0
-	case request.Capture, request.Refund:
+	case request.Capture, request.Refund, request.Return:
 		f.Kind = entry.Payment
 	}
 	return f
@@ -60,6 +60,10 @@ func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 		r.Key = w.newKey()
 		r.Details = w.someDetails(&r)
 		rs = append(rs, r)
+	}
+	if w.scheming && w.rand.IntN(2) == 0 {
+		w.schemeRequests(home, add)
+		return rs
 	}
 	customer, shop := w.PoorAccount(home), w.PoorAccount(pick(w.Sim, home, w.anyOutpost()))
 	switch dice := w.rand.IntN(100); {

@@ -53,8 +53,13 @@ func unasked(e *entry.Entry) bool {
 
 func (c *lossClients) shop(home entry.Outpost) {
 	for _, r := range c.shopRequests(home) {
+		if r.Kind == entry.Freeze {
+			c.Checker.FreezesUnrecorded = true
+			c.anyReplica(r.From.Home()).Receive(c.upTo(ms), func(to *replica.Replica) { to.SubmitAsync(alone(r), func(ledger.Receipt, error) {}) })
+			continue
+		}
 		if r.Kind != request.Cancel {
-			c.begin(&ledger.Batch{Requests: []ledger.Request{r}})
+			c.begin(alone(r))
 			continue
 		}
 		if old := pick(c.Sim, c.batches...).Requests[0]; old.Kind == entry.Payment && c.rand.IntN(2) == 0 { // a restore may have lost that key

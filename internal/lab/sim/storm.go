@@ -59,7 +59,7 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if !v.NoVaults {
 		w.AddVaults()
 	}
-	w.shopping, w.longTexts = v.Shops, v.LongTexts
+	w.shopping, w.scheming, w.longTexts = v.Shops, v.Scheme, v.LongTexts
 	if v.Dated {
 		w.DatePayments()
 	}

@@ -35,7 +35,7 @@ func End(r *request.Request, hold *entry.Entry, earlier Sequels, now entry.Time)
 // MostRefunds is how many refunds one payment can have. Each new one reads them all, while other payments wait.
 const MostRefunds = 1000
 
-// Refund drafts the refund of a payment, given its earlier refunds and whether its payee can spend it.
+// Refund drafts the refund or the return of a payment, given the earlier ones of both kinds and whether its payee can spend it.
 func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable bool) (_ entry.Entry, refusal request.Reason) {
 	left := payment.Amount - earlier.Amount
 	switch {
@@ -48,5 +48,5 @@ func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable
 	case earlier.Count >= MostRefunds:
 		refusal = request.TooManyRefunds
 	}
-	return entry.Entry{From: r.From, To: r.To, Amount: cmp.Or(r.Amount, left), Memo: r.Memo, Extras: entry.Extra{Other: *r.Of}.Pack()}, refusal
+	return entry.Entry{From: r.From, To: r.To, Amount: cmp.Or(r.Amount, left), Memo: r.Memo, Extras: entry.Returning(*r.Of, r.Why).Pack()}, refusal
 }

@@ -10,20 +10,20 @@ import (
 // An operator can undo whatever a bank has set on an account, and a bank nothing that an operator has (R25).
 // A freeze, a limit or a closure is the bank's if its entry has the mark OfBank, and otherwise an operator's.
 
-// AdmitForBank gives the reason, if any, why a bank may not make an entry. Otherwise it marks the entry, if that is the bank's to undo.
+// AdmitForBank gives the reason, if any, why a bank may not make an entry. Otherwise it marks the entry, if that is the bank's to undo or is a return.
 func (m *Manager) AdmitForBank(e *entry.Entry) request.Reason {
 	frozen, guarded := m.frozenByOperator(e.From), *m.Common >= formats.V6
 	x := e.Extras.Fields()
 	switch ceiling := m.operatorsLimit(e.From); {
 	case e.Kind == entry.Freeze: // on top of an operator's, it must not make the account the bank's to unfreeze
 		x.OfBank = !frozen
-	case frozen && (e.Kind == entry.Unfreeze || e.Kind == entry.Close): // a closure pays the money on
+	case frozen && (e.Kind == entry.Unfreeze || e.Kind == entry.Close || e.ReturnReason() != 0): // the last two pay money out
 		return request.FrozenByOperator
 	case !guarded:
 	case e.Kind == entry.Close && (ceiling != lifted || m.closedByOperator(e.From)),
 		e.Kind == entry.Limit && ceiling != lifted && (perDayOf(e) == lifted || perDayOf(e) > ceiling):
 		return request.SetByOperator
-	case e.Kind == entry.Close, e.Kind == entry.Limit:
+	case e.Kind == entry.Close, e.Kind == entry.Limit, e.ReturnReason() != 0:
 		x.OfBank = true
 	}
 	e.Extras = x.Pack()

@@ -56,7 +56,7 @@ func (m *Manager) Refuse(e *entry.Entry, tried entry.Amount, now entry.Time) req
 		return request.AccountClosed
 	case !m.Receives(e.To) && e.Kind != entry.Void && e.Kind != entry.Open:
 		return request.PayeeClosed
-	case a.Limited && pays > max(a.PerDay-a.Paid-tried, 0):
+	case a.Limited && e.ReturnReason() == 0 && pays > max(a.PerDay-a.Paid-tried, 0):
 		return request.DailyLimit
 	}
 	return 0
@@ -103,8 +103,9 @@ func perDayOf(e *entry.Entry) entry.Amount {
 }
 
 // counts is what entry n adds to the day's total. A hold counts as it is placed, and its ending gives back what it doesn't pay.
+// A return is not the holder's spending.
 func (l limit) counts(n entry.Number, e *entry.Entry) entry.Amount {
-	if n < l.first || e.Reserves() < 0 && e.EndedHold().Number < l.first {
+	if n < l.first || e.ReturnReason() != 0 || e.Reserves() < 0 && e.EndedHold().Number < l.first {
 		return 0
 	}
 	return e.Amount + e.Reserves()

@@ -281,7 +281,11 @@ func (ba *Applier) Authorize(r *request.Logged) request.Reason {
 		}
 		return 0
 	}}
-	return request.Reason(ba.Accounts.Authorize(r.Kind, r.From, r.To, r.Amount, &terms))
+	refusal := request.Reason(ba.Accounts.Authorize(r.Kind, r.From, r.To, r.Amount, &terms))
+	if refusal == request.Frozen && r.Why != 0 { // AdmitForBank has judged whose freeze it is
+		return ba.despiteFreeze(r)
+	}
+	return refusal
 }
 
 // accept makes the entry of an authorized request, and gives its number.

@@ -40,7 +40,7 @@ func (ba *Applier) readsClock(r *request.Logged) bool {
 // drop an opening that is not final here, and may keep one that has yet to arrive.
 func (ba *Applier) awaitsPayee(r *request.Logged) bool {
 	switch r.Kind {
-	case entry.Payment, entry.Hold, entry.Close, request.Capture, request.Refund:
+	case entry.Payment, entry.Hold, entry.Close, request.Capture, request.Refund, request.Return:
 	default:
 		return false
 	}

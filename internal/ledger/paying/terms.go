@@ -26,6 +26,11 @@ func (ba *Applier) AuthorizeAgain(r *request.Logged) request.Reason {
 	if reason != request.Frozen || ba.Format.Get() < formats.V6 || r.Kind != entry.Payment || ba.Own.Manager.ClosedInto(r.From) != r.To {
 		return reason
 	}
+	return ba.despiteFreeze(r)
+}
+
+// despiteFreeze finishes the checks of a payment whose payer is frozen, and may pay all the same.
+func (ba *Applier) despiteFreeze(r *request.Logged) request.Reason {
 	if ba.Accounts.Known(r.From).Available < r.Amount {
 		return request.InsufficientFunds
 	}
@@ -106,7 +111,7 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 			return e, 0, err
 		}
 		earlier, err := ba.records().SequelsOf(*r.Of)
-		if r.Kind == request.Refund {
+		if r.Kind == request.Refund || r.Kind == request.Return {
 			e, refusal = holding.Refund(r, &named, earlier, spendable)
 		} else {
 			e, refusal = holding.End(r, &named, earlier, now)

@@ -7,13 +7,13 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// ErrDetailsNotUpgraded is the ErrNotUpgraded of a batch that has details.
+// ErrDetailsNotUpgraded is the ErrNotUpgraded of a batch that has details, or a request that NeedsV7.
 var ErrDetailsNotUpgraded error = detailsNotUpgraded{}
 
 type detailsNotUpgraded struct{}
 
 func (detailsNotUpgraded) Error() string {
-	return "a UETR, an end-to-end id and remittance text work only once every outpost has been upgraded, and this one has heard so"
+	return "a UETR, an end-to-end id, remittance text and returns work only once every outpost has been upgraded, and this one has heard so"
 }
 
 func (detailsNotUpgraded) Is(target error) bool { return errors.Is(target, ErrNotUpgraded) }
@@ -29,7 +29,7 @@ const (
 )
 
 func (r *Request) takesDetails() bool {
-	return r.Kind == entry.Payment || r.Kind == entry.Hold || r.Kind == Capture || r.Kind == Refund
+	return r.Kind == entry.Payment || r.Kind == entry.Hold || r.Kind == Capture || r.Kind == Refund || r.NeedsV7()
 }
 
 func appendDetails(dst []byte, d *entry.Details) []byte {
@@ -98,5 +98,5 @@ func (r *Request) WithTextAsMemo() (_ Request, ok bool) {
 	return former, true
 }
 
-// HasDetails reports whether some encoded row has details. No command before Format7 may hold such a batch.
+// HasDetails reports whether some encoded row has details, or NeedsV7. No command before Format7 may hold such a batch.
 func (p *Proposal) HasDetails() bool { return p.detailed }

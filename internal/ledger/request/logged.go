@@ -31,7 +31,7 @@ type LoggedBatch struct {
 	AnyPayer        bool
 	Bank            entry.Bank
 	NeedsV5         bool // some row has a release time, or is not Plain
-	Detailed        bool // some row has details
+	Detailed        bool // some row has details, or NeedsV7
 	judged          bool // some row has a verdict
 	Rows            []Logged
 	Keys            []keys.Key  // one for each row, if RowKeys is set
@@ -118,10 +118,10 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	b.text = start
 	for i := range b.Rows {
 		o := &b.Rows[i]
-		if o.read(r, space, format, home); o.Kind > format.LastKind() && (o.Kind < Capture || format < formats.V5) {
+		if o.read(r, space, format, home); !o.KnownIn(format) {
 			return formats.Unknown("a request of kind %d", o.Kind)
 		}
-		b.Detailed = b.Detailed || o.Details != nil
+		b.Detailed = b.Detailed || o.Details != nil || o.NeedsV7()
 		if b.NeedsV5 = b.NeedsV5 || o.Release != 0 || !o.Plain(); b.NeedsV5 && format < formats.V5 {
 			return formats.Unknown("a dated payment")
 		}
@@ -177,8 +177,11 @@ func (o *Logged) read(r *wire.Reader, space *BatchSpace, format formats.Format, 
 	if beginsWithDetails(start) && format >= formats.V7 {
 		o.Details = space.readDetails(r)
 	}
+	afterDetails := r.Rest
 	tag := r.Byte()
-	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag | releaseFlag))
+	if o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag | releaseFlag)); o.BorrowsDetails() {
+		start = afterDetails
+	}
 	if from := uint32(r.Below(entry.MaxAccountNumber + 1)); from != 0 {
 		o.From = entry.NewAccount(home, from)
 	}

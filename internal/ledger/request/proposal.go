@@ -125,7 +125,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	row := 0
 	for i := range b.Requests {
 		if r := &b.Requests[i]; p.Receipt.Answers[i].Outcome == 0 {
-			buf, p.detailed = r.AppendFields(buf), p.detailed || !r.Details.None()
+			buf, p.detailed = r.AppendFields(buf), p.detailed || !r.Details.None() || r.NeedsV7()
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
@@ -220,7 +220,13 @@ func (r *Request) AppendFields(dst []byte) []byte {
 }
 
 // Fingerprint is the hash that is stored with the request's key.
-func (r *Request) Fingerprint() uint64 { return xxh3.Hash(r.AppendFields(nil)) }
+func (r *Request) Fingerprint() uint64 {
+	fields := *r
+	if r.BorrowsDetails() {
+		fields.Details = nil
+	}
+	return xxh3.Hash(fields.AppendFields(nil))
+}
 
 // Proposals is the tag of a command of batches, on the replica that proposed it.
 type Proposals []*Proposal

@@ -28,15 +28,17 @@ type Request struct {
 	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
 	AllowDuplicate bool
 	// ByPayee says that a hold's payee ends it, so the key is one of To's.
-	ByPayee   bool
-	From, To  entry.Account
+	ByPayee  bool
+	From, To entry.Account
+	// Why is the reason of a Return.
+	Why       entry.ReturnReason
 	Amount    entry.Amount
 	Key       string
 	Memo      string
 	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
 	// Release makes a payment a dated one.
 	Release ReleaseTime
-	// Of is the hold that the request ends, or the payment that it refunds.
+	// Of is the hold that the request ends, or the payment that it refunds or returns.
 	Of *entry.ID
 	// Details may be set for a payment, a hold, a capture or a refund, once every outpost reads Format7. A capture that has none gets its hold's.
 	Details *entry.Details

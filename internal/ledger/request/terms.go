@@ -3,6 +3,7 @@ package request
 import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
 )
 
 // From Format5 on a request can also have the kinds entry.Hold to entry.Limit, or one of these, which no entry has.
@@ -15,6 +16,28 @@ const (
 	// Cancel uses From's key up, unless it has an answer already.
 	Cancel
 )
+
+// Return, from Format7 on, is a Refund that an operator or the bank of From makes, for the reason Why. No daily limit
+// stops it, and a freeze does only if it is an operator's and the sender is a bank.
+const Return entry.Kind = 27
+
+// KnownIn reports whether a command of some format can have the request.
+func (r *Request) KnownIn(f formats.Format) bool {
+	switch {
+	case r.Kind <= f.LastKind():
+		return true
+	case r.Kind >= Capture:
+		return f >= formats.V5
+	}
+	return r.NeedsV7() && f >= formats.V7
+}
+
+// NeedsV7 reports whether the request's entry can be made only once every outpost reads Format7, even if it has no details.
+func (r *Request) NeedsV7() bool { return r.Kind == Return }
+
+// BorrowsDetails reports whether the request's details are copied from the entry that it names. Those may
+// arrive between two attempts, so they are no part of its fingerprint.
+func (r *Request) BorrowsDetails() bool { return r.Kind == Return }
 
 // The reasons that those requests bring. They are stored with keys, so their values are fixed.
 const (
@@ -45,7 +68,7 @@ const PayeeInDoubt Reason = 105
 func (r *Request) Plain() bool { return r.Kind < entry.Hold }
 
 func (r *Request) namesAnother() bool {
-	return r.Kind == Capture || r.Kind == entry.Void || r.Kind == Refund
+	return r.Kind == Capture || r.Kind == entry.Void || r.Kind == Refund || r.Kind == Return
 }
 
 // termsOK is the part of flaw for a request that is not Plain.
@@ -61,6 +84,8 @@ func (r *Request) termsOK() (accounts, amount bool) {
 		return !r.To.None(), r.Amount > 0
 	case Refund:
 		return !r.To.None(), r.Amount >= 0
+	case Return:
+		return !r.To.None() && r.Why.Valid(), r.Amount >= 0
 	case entry.Void:
 		return !r.To.None(), r.Amount == 0
 	case entry.Close:
@@ -79,13 +104,19 @@ func (r *Request) appendOf(dst []byte) []byte {
 	if r.ByPayee {
 		stream += entry.MaxOutposts
 	}
-	return wire.Uint(wire.Uint(wire.Uint(dst, stream), r.Of.Number), r.Of.Incarnation)
+	if dst = wire.Uint(wire.Uint(wire.Uint(dst, stream), r.Of.Number), r.Of.Incarnation); r.Kind == Return {
+		dst = wire.Uint(dst, r.Why)
+	}
+	return dst
 }
 
 func (r *Request) readOf(in *wire.Reader) {
 	stream := in.Below(2 * entry.MaxOutposts)
 	r.ByPayee = stream >= entry.MaxOutposts
 	r.Of = &entry.ID{Stream: entry.Outpost(stream % entry.MaxOutposts), Number: entry.Number(in.Uint()), Incarnation: entry.Incarnation(in.Uint())}
+	if r.Kind == Return {
+		r.Why = entry.ReturnReason(in.Below(1 << 32))
+	}
 }
 
 // For gives the request that has an entry's own fields.
@@ -101,6 +132,7 @@ func Backing(e *entry.Entry) Logged {
 	} else if !r.Plain() {
 		r.Kind = entry.Freeze
 	}
+	r.Why = e.ReturnReason()
 	return Logged{Request: r}
 }
 
@@ -119,7 +151,9 @@ func Origins(e *entry.Entry, yield func(Request)) {
 			yield(byPayee)
 		}
 	case e.RefundOf() != entry.ID{}:
-		r.Kind = Refund
+		if r.Kind = Refund; e.ReturnReason() != 0 {
+			r.Kind = Return
+		}
 		rest := r
 		rest.Amount = 0
 		yield(rest)

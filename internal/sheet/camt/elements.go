@@ -61,13 +61,18 @@ type transaction struct {
 	EndToEndID *string `xml:"Refs>EndToEndId"`
 	UETR       *string `xml:"Refs>UETR"`
 	signedAmount
-	From     *otherID `xml:"RltdPties>DbtrAcct>Id>Othr"`
-	To       *otherID `xml:"RltdPties>CdtrAcct>Id>Othr"`
-	Texts    *texts   `xml:"RmtInf"`
-	RefundOf *string  `xml:"RtrInf>AddtlInf"`
-	Key      string   `xml:"AddtlTxInf,omitempty"`
+	From   *otherID  `xml:"RltdPties>DbtrAcct>Id>Othr"`
+	To     *otherID  `xml:"RltdPties>CdtrAcct>Id>Othr"`
+	Texts  *texts    `xml:"RmtInf"`
+	Return *returned `xml:"RtrInf"`
+	Key    string    `xml:"AddtlTxInf,omitempty"`
 }
 
 type texts struct {
 	Unstructured []string `xml:"Ustrd"`
+}
+
+type returned struct {
+	Reason *string `xml:"Rsn>Cd"`
+	Of     string  `xml:"AddtlInf"`
 }

@@ -17,7 +17,10 @@ func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
 	sum := w.signed(change)
 	r := &reportEntry{
 		signedAmount: sum, Status: "PDNG", Booked: dateTime(e.AcceptedAt.AsTime()), ID: e.Id, Code: codeOf(e, change),
-		Details: transaction{w.text(endToEndID(e)), w.text(e.Uetr), sum, accountID(e.From), accountID(e.To), w.texts(e), w.text(e.RefundOf), e.Key},
+		Details: transaction{w.text(endToEndID(e)), w.text(e.Uetr), sum, accountID(e.From), accountID(e.To), w.texts(e), nil, e.Key},
+	}
+	if e.RefundOf != "" {
+		r.Details.Return = &returned{w.text(e.ReturnReason), e.RefundOf}
 	}
 	if e.State == api.StateFinal {
 		r.Status = "BOOK"

@@ -179,7 +179,7 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 }
 
 // lastColumns ends the header of every CSV but the history's.
-const lastColumns = ",refund_of,release_at,date_in_doubt,details,uetr,end_to_end_id,remittance\n"
+const lastColumns = ",refund_of,release_at,date_in_doubt,details,uetr,end_to_end_id,remittance,return_reason\n"
 
 func (e *Encoder) appendLastCells(b []byte, r *Row, ofStatement bool) []byte {
 	if ofStatement {
@@ -194,7 +194,7 @@ func (e *Encoder) appendLastCells(b []byte, r *Row, ofStatement bool) []byte {
 		b = append(b, "true"...)
 	}
 	if ofStatement {
-		b = e.appendDetailsCells(b, &r.Details)
+		b = append(append(e.appendDetailsCells(b, &r.Details), ','), r.ReturnReason().String()...)
 	}
 	return b
 }
@@ -252,6 +252,9 @@ func (e *Encoder) appendTerms(b []byte, r *Row) []byte {
 		b = e.releases.append(append(b, `","expires_at":"`...), x.Until)
 	case r.RefundOf() != entry.ID{}:
 		b = e.Network.AppendID(append(b, `","refund_of":"`...), x.Other)
+		if why := r.ReturnReason(); why != 0 {
+			b = append(append(b, `","return_reason":"`...), why.String()...)
+		}
 	}
 	return b
 }

@@ -87,6 +87,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([(e.id, e.details, e.remittance) for e in found.entries], [(paid.id, "present", "März")])
         self.fails("invalid", "invalid_details", client.pay, m.Payment(key=new_key(), from_="earth-1:9", to="earth-1:10", amount_minor=1, uetr=reference))
 
+    def test_a_credit_is_returned_with_its_reason(self):
+        client = self.connect()
+        back = client.return_payment(m.ReturnPaymentRequest(key=new_key(), id=client.pay(payment(20, 50)).id, reason="AM05"))
+        self.assertEqual(client.get_payment(m.GetPaymentRequest(id=back.id)).entry.return_reason, "AM05")
+        self.assertEqual(self.available(20), OPENING)
+
     def test_a_zero_that_is_given_is_sent(self):
         client = self.connect()
         client.limit_account(m.LimitAccountRequest(key=new_key(), account="earth-1:6", per_day_minor=0))

@@ -68,6 +68,14 @@ test("a field that would be dropped or changed is refused", async () => {
   assert.equal(await available(8), opening - 30n);
 });
 
+test("a credit is returned with its reason", async () => {
+  const client = connect();
+  const { id } = await client.pay(payment(20, 50n));
+  const back = await client.returnPayment({ key: newKey(), id, reason: "AM05" });
+  assert.equal((await client.getPayment({ id: back.id })).entry.returnReason, "AM05");
+  assert.equal(await available(20), opening);
+});
+
 test("what the vault lacks is not done", async () => {
   const cancellation = { payer: "earth-1:1", key: newKey() };
   for (const address of replicas) await fault("hang-vault", address);

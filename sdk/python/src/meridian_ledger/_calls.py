@@ -70,6 +70,10 @@ class Calls(ABC):
         """Refund pays back some or all of a payment. Call it at the home of that payment's payee."""
         return self._call("Refund", "write", request, m.Answer)
 
+    def return_payment(self, request: m.ReturnPaymentRequest) -> m.Answer:
+        """ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details."""
+        return self._call("ReturnPayment", "write", request, m.Answer)
+
     def cancel_payment(self, request: m.CancelPaymentRequest) -> m.CancelPaymentResponse:
         """CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat."""
         return self._call("CancelPayment", "write", request, m.CancelPaymentResponse)

@@ -429,6 +429,8 @@ class Entry:
     An undated payment within one outpost can be spent as it is accepted, and has its accepted_at."""
     refund_of: str = ""
     """The payment that this one pays back."""
+    return_reason: str = ""
+    """Set beside refund_of if a bank or an operator has returned that payment: an ISO 20022 code, such as "AC06"."""
     hold: str = ""
     """The hold that this payment captures, or that this "void" ends."""
     held_minor: int | None = None
@@ -1485,6 +1487,21 @@ class RetireOutpostRequest:
     """The outpost that takes the call leaves, and its money goes to this account. A later call can name another."""
     withdraw: str = ""
     """The name of an outpost that was added and has not joined. The sponsor turns it away for good."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ReturnPaymentRequest:
+    key: str = ""
+    """One of the keys of the account that was paid."""
+    id: str = ""
+    """The payment's id."""
+    reason: str = ""
+    """An ISO 20022 code of four letters or digits, such as "AC06" for a blocked account, "AM05" for a duplicate or "FRAD" for fraud."""
+    amount_minor: int | None = None
+    """By default, all that has not been refunded or returned yet."""
+    memo: str = ""
+    """The payment's memo by default."""
+    allow_duplicate: bool = False
 
 
 @dataclass(kw_only=True, slots=True)
