@@ -90,3 +90,16 @@ The next step is to time this case just before and after e76acc80, with each sta
 
 The questions: what does the brief's conjunction take now, without and with references, and does Ceres still start late? Does the harder size come within 1.10 times its floor, with a p99 of 25 ms, when the leaders of both ends are killed in the catch-up?
 One machine has neither the disk nor the cores, so the test beds are those above: 17 machines for the brief's size, and 26 for the harder one.
+
+The first run was of 8e29ed26, with no planned fault. **It verified, and it was slower than 09e19816.** The hosts withheld 2 to 29% of the CPU, and 9 to 23% at Mars.
+
+| | 09e19816 | 8e29ed26 |
+|---|---|---|
+| The catch-up, minutes; over its floor | 166; 1.16 | 178; 1.25 |
+| Bytes on the link for each coded byte | 1.21 | 1.31 |
+| Minutes until Mars had taken in 10 million entries | 89 | 84 |
+| Acknowledgements in the catch-up: median; p99, ms | 6.8; 43 | 8.9; 103 |
+| Largest replica, MiB | 451 | 484 |
+| Ceres holds the dark phase's payments, minutes after it began | 361 | About 370 |
+
+Mars's leader handed over as sick at minutes 75 and 97. Ceres took in only 20 million entries in the 175 minutes in which its backlog grew.
