@@ -188,7 +188,9 @@ type GetBooksRequest struct {
 	// Accounts or entries in a page: 1,000 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The last page's next_page. It carries the period.
-	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// In place of a period: a day that this outpost has closed. Give it with every page. It is "history_changed" if the day is superseded.
+	Day           uint64 `protobuf:"varint,30,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *GetBooksRequest) GetPage() string {
 	return ""
 }
 
+func (x *GetBooksRequest) GetDay() uint64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
 // Books is a page of the statements of all of a token's accounts. Every account comes before the first entry.
 // An account's opening balance plus its entries, in their order, gives its running balance, and ends at its closing one.
 type Books struct {
@@ -269,8 +278,10 @@ type Books struct {
 	Progress float64 `protobuf:"fixed64,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	// As in a Statement.
 	DetailsPending uint32 `protobuf:"varint,50,opt,name=details_pending,json=detailsPending,proto3" json:"details_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in the first page, if a day was asked for. The entries are then in order of acceptance time.
+	Day           *Day `protobuf:"bytes,30,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Books) Reset() {
@@ -352,6 +363,13 @@ func (x *Books) GetDetailsPending() uint32 {
 	return 0
 }
 
+func (x *Books) GetDay() *Day {
+	if x != nil {
+		return x.Day
+	}
+	return nil
+}
+
 type AccountList_Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -413,13 +431,17 @@ func (x *AccountList_Account) GetFinalMinor() int64 {
 }
 
 type Books_Account struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	OpeningMinor  int64                  `protobuf:"varint,3,opt,name=opening_minor,json=openingMinor,proto3" json:"opening_minor,omitempty"`
-	ClosingMinor  int64                  `protobuf:"varint,4,opt,name=closing_minor,json=closingMinor,proto3" json:"closing_minor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Account      string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	OpeningMinor int64                  `protobuf:"varint,3,opt,name=opening_minor,json=openingMinor,proto3" json:"opening_minor,omitempty"`
+	ClosingMinor int64                  `protobuf:"varint,4,opt,name=closing_minor,json=closingMinor,proto3" json:"closing_minor,omitempty"`
+	// In a day's books, the part of each balance that the account had spent ahead of its entries. The statement then has two more lines:
+	// it begins with a debit of the first sum, and ends with a credit of the second.
+	WasInTransitMinor int64 `protobuf:"varint,30,opt,name=was_in_transit_minor,json=wasInTransitMinor,proto3" json:"was_in_transit_minor,omitempty"`
+	InTransitMinor    int64 `protobuf:"varint,31,opt,name=in_transit_minor,json=inTransitMinor,proto3" json:"in_transit_minor,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Books_Account) Reset() {
@@ -480,11 +502,25 @@ func (x *Books_Account) GetClosingMinor() int64 {
 	return 0
 }
 
+func (x *Books_Account) GetWasInTransitMinor() int64 {
+	if x != nil {
+		return x.WasInTransitMinor
+	}
+	return 0
+}
+
+func (x *Books_Account) GetInTransitMinor() int64 {
+	if x != nil {
+		return x.InTransitMinor
+	}
+	return 0
+}
+
 var File_meridian_v1_books_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_books_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/books.proto\x12\vmeridian.v1\x1a\x17meridian/v1/reads.proto\"h\n" +
+	"\x17meridian/v1/books.proto\x12\vmeridian.v1\x1a\x16meridian/v1/days.proto\x1a\x17meridian/v1/reads.proto\"h\n" +
 	"\x13ListAccountsRequest\x12'\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -503,12 +539,13 @@ const file_meridian_v1_books_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vfinal_minor\x18\x03 \x01(\x03R\n" +
 	"finalMinorB\x11\n" +
-	"\x0f_as_of_position\"\x8f\x01\n" +
+	"\x0f_as_of_position\"\xa1\x01\n" +
 	"\x0fGetBooksRequest\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04page\"\xad\x03\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\x12\x10\n" +
+	"\x03day\x18\x1e \x01(\x04R\x03day\"\xac\x04\n" +
 	"\x05Books\x126\n" +
 	"\baccounts\x18\x02 \x03(\v2\x1a.meridian.v1.Books.AccountR\baccounts\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
@@ -516,12 +553,15 @@ const file_meridian_v1_books_proto_rawDesc = "" +
 	"\x0efinal_position\x18\x04 \x01(\x04R\rfinalPosition\x121\n" +
 	"\bcoverage\x18\x05 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12\x1a\n" +
 	"\bprogress\x18\x06 \x01(\x01R\bprogress\x12'\n" +
-	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPending\x1a\x81\x01\n" +
+	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPending\x12\"\n" +
+	"\x03day\x18\x1e \x01(\v2\x10.meridian.v1.DayR\x03day\x1a\xdc\x01\n" +
 	"\aAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\ropening_minor\x18\x03 \x01(\x03R\fopeningMinor\x12#\n" +
-	"\rclosing_minor\x18\x04 \x01(\x03R\fclosingMinorB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\rclosing_minor\x18\x04 \x01(\x03R\fclosingMinor\x12/\n" +
+	"\x14was_in_transit_minor\x18\x1e \x01(\x03R\x11wasInTransitMinor\x12(\n" +
+	"\x10in_transit_minor\x18\x1f \x01(\x03R\x0einTransitMinorB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_books_proto_rawDescOnce sync.Once
@@ -546,6 +586,7 @@ var file_meridian_v1_books_proto_goTypes = []any{
 	(*Bound)(nil),               // 6: meridian.v1.Bound
 	(*Coverage)(nil),            // 7: meridian.v1.Coverage
 	(*Entry)(nil),               // 8: meridian.v1.Entry
+	(*Day)(nil),                 // 9: meridian.v1.Day
 }
 var file_meridian_v1_books_proto_depIdxs = []int32{
 	6, // 0: meridian.v1.ListAccountsRequest.as_of:type_name -> meridian.v1.Bound
@@ -556,11 +597,12 @@ var file_meridian_v1_books_proto_depIdxs = []int32{
 	5, // 5: meridian.v1.Books.accounts:type_name -> meridian.v1.Books.Account
 	8, // 6: meridian.v1.Books.entries:type_name -> meridian.v1.Entry
 	7, // 7: meridian.v1.Books.coverage:type_name -> meridian.v1.Coverage
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 8: meridian.v1.Books.day:type_name -> meridian.v1.Day
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_books_proto_init() }
@@ -568,6 +610,7 @@ func file_meridian_v1_books_proto_init() {
 	if File_meridian_v1_books_proto != nil {
 		return
 	}
+	file_meridian_v1_days_proto_init()
 	file_meridian_v1_reads_proto_init()
 	file_meridian_v1_books_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}

@@ -241,6 +241,13 @@ func (m *GetBooksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Day != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Day))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Page) > 0 {
 		i -= len(m.Page)
 		copy(dAtA[i:], m.Page)
@@ -306,6 +313,20 @@ func (m *Books_Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InTransitMinor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InTransitMinor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.WasInTransitMinor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WasInTransitMinor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ClosingMinor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosingMinor))
 		i--
@@ -369,6 +390,18 @@ func (m *Books) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Day != nil {
+		size, err := m.Day.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Progress != 0 {
 		i -= 8
@@ -524,6 +557,9 @@ func (m *GetBooksRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Day != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Day))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -547,6 +583,12 @@ func (m *Books_Account) SizeVT() (n int) {
 	}
 	if m.ClosingMinor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosingMinor))
+	}
+	if m.WasInTransitMinor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WasInTransitMinor))
+	}
+	if m.InTransitMinor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InTransitMinor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -583,6 +625,10 @@ func (m *Books) SizeVT() (n int) {
 	}
 	if m.Progress != 0 {
 		n += 9
+	}
+	if m.Day != nil {
+		l = m.Day.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DetailsPending != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetailsPending))
@@ -1257,6 +1303,25 @@ func (m *GetBooksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Page = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Day", wireType)
+			}
+			m.Day = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Day |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1414,6 +1479,44 @@ func (m *Books_Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClosingMinor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasInTransitMinor", wireType)
+			}
+			m.WasInTransitMinor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WasInTransitMinor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTransitMinor", wireType)
+			}
+			m.InTransitMinor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InTransitMinor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1639,6 +1742,42 @@ func (m *Books) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Progress = float64(math.Float64frombits(v))
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Day", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Day == nil {
+				m.Day = &Day{}
+			}
+			if err := m.Day.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetailsPending", wireType)

@@ -413,8 +413,10 @@ type Token struct {
 	DepositLimitMinor *int64 `protobuf:"varint,11,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
 	// The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them.
 	NetDepositsMinor *int64 `protobuf:"varint,12,opt,name=net_deposits_minor,json=netDepositsMinor,proto3,oneof" json:"net_deposits_minor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The name of its bank, once the history has one.
+	Bank          string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -531,6 +533,13 @@ func (x *Token) GetNetDepositsMinor() int64 {
 	return 0
 }
 
+func (x *Token) GetBank() string {
+	if x != nil {
+		return x.Bank
+	}
+	return ""
+}
+
 // Share limits how many answers a token may have recorded, accepted or refused. Replays are free.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -617,6 +626,9 @@ type IssueTokenRequest struct {
 	// Up to 128 operators' tokens with which this keyed request for a bank may have been sent before format 6, each as its id, a dot and its
 	// life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again.
 	FormerSenders []string `protobuf:"bytes,12,rep,name=former_senders,json=formerSenders,proto3" json:"former_senders,omitempty"`
+	// The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
+	// By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token.
+	Bank          string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +745,13 @@ func (x *IssueTokenRequest) GetFormerSenders() []string {
 		return x.FormerSenders
 	}
 	return nil
+}
+
+func (x *IssueTokenRequest) GetBank() string {
+	if x != nil {
+		return x.Bank
+	}
+	return ""
 }
 
 type IssueTokenResponse struct {
@@ -1746,7 +1765,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04memo\x18\x03 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xe3\x03\n" +
+	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xf7\x03\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1761,13 +1780,14 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\baccounts\x18\n" +
 	" \x01(\tR\baccounts\x123\n" +
 	"\x13deposit_limit_minor\x18\v \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x121\n" +
-	"\x12net_deposits_minor\x18\f \x01(\x03H\x01R\x10netDepositsMinor\x88\x01\x01B\x16\n" +
+	"\x12net_deposits_minor\x18\f \x01(\x03H\x01R\x10netDepositsMinor\x88\x01\x01\x12\x12\n" +
+	"\x04bank\x18\x1e \x01(\tR\x04bankB\x16\n" +
 	"\x14_deposit_limit_minorB\x15\n" +
 	"\x13_net_deposits_minor\"<\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xb4\x03\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xc8\x03\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1781,7 +1801,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x13deposit_limit_minor\x18\n" +
 	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x12'\n" +
 	"\x0funused_accounts\x18\v \x01(\tR\x0eunusedAccounts\x12%\n" +
-	"\x0eformer_senders\x18\f \x03(\tR\rformerSendersB\x16\n" +
+	"\x0eformer_senders\x18\f \x03(\tR\rformerSenders\x12\x12\n" +
+	"\x04bank\x18\x1e \x01(\tR\x04bankB\x16\n" +
 	"\x14_deposit_limit_minor\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +

@@ -1441,6 +1441,13 @@ func (m *GetStatementRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Day != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Day))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Unreleased {
 		i--
 		if m.Unreleased {
@@ -1551,6 +1558,18 @@ func (m *Statement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Day != nil {
+		size, err := m.Day.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.ClosingMinor != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClosingMinor))
@@ -2958,6 +2977,9 @@ func (m *GetStatementRequest) SizeVT() (n int) {
 	if m.Unreleased {
 		n += 3
 	}
+	if m.Day != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Day))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3001,6 +3023,10 @@ func (m *Statement) SizeVT() (n int) {
 	}
 	if m.ClosingMinor != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ClosingMinor))
+	}
+	if m.Day != nil {
+		l = m.Day.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DetailsPending != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetailsPending))
@@ -7560,6 +7586,25 @@ func (m *GetStatementRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unreleased = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Day", wireType)
+			}
+			m.Day = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Day |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7867,6 +7912,42 @@ func (m *Statement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClosingMinor = &v
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Day", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Day == nil {
+				m.Day = &Day{}
+			}
+			if err := m.Day.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetailsPending", wireType)

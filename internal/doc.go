@@ -26,6 +26,7 @@
 //   - details are saved, and their parcels made and committed: ledger/detailing and storage/detaillog
 //   - a payment is found by its reference: ledger/finding
 //   - accounts are closed, renamed and limited: ledger/managing
+//   - a bank's position is summed, and a day is closed: ledger/positions, ledger/booking and ledger/paying/books.go
 //   - outposts join and leave: ledger/roster, ledger/enrolling, upkeep/sites and replica/registrar.go
 //   - credits clear on arrival: ledger/arriving
 //   - streams are merged into the final history: ledger/history

@@ -106,6 +106,8 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [details](details.md): A payment's references are saved at home, and go only to the payee's outpost.
 - [references](references.md): What users see of details: the API, sheets that pay once, and search.
 - [books](books.md): A bank's books, and one feed for all its accounts.
+- [positions](positions.md): Banks' positions, with no work for a payment.
+- [days](days.md): Closing a day in the dark.
 - [sheets](sheets.md): Paying a sheet at most once.
 - [control-totals](control-totals.md): Control totals, other columns, names and a run's references.
 - [bulk](bulk.md): Accounts, tokens and payments by the million.

@@ -74,6 +74,12 @@ const (
 	LedgerGetHashProcedure = "/meridian.v1.Ledger/GetHash"
 	// LedgerGetSettlementProcedure is the procedure name of the Ledger's GetSettlement RPC.
 	LedgerGetSettlementProcedure = "/meridian.v1.Ledger/GetSettlement"
+	// LedgerGetBankSettlementProcedure is the procedure name of the Ledger's GetBankSettlement RPC.
+	LedgerGetBankSettlementProcedure = "/meridian.v1.Ledger/GetBankSettlement"
+	// LedgerCloseDayProcedure is the procedure name of the Ledger's CloseDay RPC.
+	LedgerCloseDayProcedure = "/meridian.v1.Ledger/CloseDay"
+	// LedgerListDaysProcedure is the procedure name of the Ledger's ListDays RPC.
+	LedgerListDaysProcedure = "/meridian.v1.Ledger/ListDays"
 	// LedgerOpenAccountProcedure is the procedure name of the Ledger's OpenAccount RPC.
 	LedgerOpenAccountProcedure = "/meridian.v1.Ledger/OpenAccount"
 	// LedgerOpenAccountsProcedure is the procedure name of the Ledger's OpenAccounts RPC.
@@ -334,6 +340,29 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetSettlement"),
 			Procedure:        LedgerGetSettlementProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerGetBankSettlementSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetBankSettlement"),
+			Procedure:        LedgerGetBankSettlementProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerCloseDaySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("CloseDay"),
+			Procedure:  LedgerCloseDayProcedure,
+		}
+	})
+	ledgerListDaysSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListDays"),
+			Procedure:        LedgerListDaysProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
@@ -653,6 +682,12 @@ type LedgerClient interface {
 	GetHash(context.Context, *api.GetHashRequest) (*api.GetHashResponse, error)
 	// GetSettlement sums the final payments between each pair of outposts.
 	GetSettlement(context.Context, *api.GetSettlementRequest) (*api.Settlement, error)
+	// GetBankSettlement sums the final payments between each pair of banks, and gives each bank's position.
+	GetBankSettlement(context.Context, *api.GetSettlementRequest) (*api.BankSettlement, error)
+	// CloseDay books all the entries that this outpost holds. It needs no other outpost.
+	CloseDay(context.Context, *api.CloseDayRequest) (*api.Day, error)
+	// ListDays lists the days that this outpost has closed.
+	ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
 	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
@@ -832,6 +867,12 @@ type LedgerHandler interface {
 	GetHash(context.Context, *api.GetHashRequest) (*api.GetHashResponse, error)
 	// GetSettlement sums the final payments between each pair of outposts.
 	GetSettlement(context.Context, *api.GetSettlementRequest) (*api.Settlement, error)
+	// GetBankSettlement sums the final payments between each pair of banks, and gives each bank's position.
+	GetBankSettlement(context.Context, *api.GetSettlementRequest) (*api.BankSettlement, error)
+	// CloseDay books all the entries that this outpost holds. It needs no other outpost.
+	CloseDay(context.Context, *api.CloseDayRequest) (*api.Day, error)
+	// ListDays lists the days that this outpost has closed.
+	ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
 	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
@@ -939,6 +980,9 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFollowHistorySpec(), Handler: adapter.followHistory},
 		connect.Method{Spec: ledgerGetHashSpec(), Handler: adapter.getHash},
 		connect.Method{Spec: ledgerGetSettlementSpec(), Handler: adapter.getSettlement},
+		connect.Method{Spec: ledgerGetBankSettlementSpec(), Handler: adapter.getBankSettlement},
+		connect.Method{Spec: ledgerCloseDaySpec(), Handler: adapter.closeDay},
+		connect.Method{Spec: ledgerListDaysSpec(), Handler: adapter.listDays},
 		connect.Method{Spec: ledgerOpenAccountSpec(), Handler: adapter.openAccount},
 		connect.Method{Spec: ledgerOpenAccountsSpec(), Handler: adapter.openAccounts},
 		connect.Method{Spec: ledgerDepositSpec(), Handler: adapter.deposit},
@@ -1109,6 +1153,18 @@ func (UnimplementedLedgerHandler) GetHash(context.Context, *api.GetHashRequest) 
 
 func (UnimplementedLedgerHandler) GetSettlement(context.Context, *api.GetSettlementRequest) (*api.Settlement, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetSettlement is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetBankSettlement(context.Context, *api.GetSettlementRequest) (*api.BankSettlement, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetBankSettlement is not implemented")
+}
+
+func (UnimplementedLedgerHandler) CloseDay(context.Context, *api.CloseDayRequest) (*api.Day, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.CloseDay is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListDays is not implemented")
 }
 
 func (UnimplementedLedgerHandler) OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error) {
@@ -1454,6 +1510,30 @@ func (c *ledgerClient) GetHash(ctx context.Context, req *api.GetHashRequest) (*a
 func (c *ledgerClient) GetSettlement(ctx context.Context, req *api.GetSettlementRequest) (*api.Settlement, error) {
 	var res api.Settlement
 	if err := c.client.CallUnary(ctx, ledgerGetSettlementSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetBankSettlement(ctx context.Context, req *api.GetSettlementRequest) (*api.BankSettlement, error) {
+	var res api.BankSettlement
+	if err := c.client.CallUnary(ctx, ledgerGetBankSettlementSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) CloseDay(ctx context.Context, req *api.CloseDayRequest) (*api.Day, error) {
+	var res api.Day
+	if err := c.client.CallUnary(ctx, ledgerCloseDaySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListDays(ctx context.Context, req *api.ListDaysRequest) (*api.DayList, error) {
+	var res api.DayList
+	if err := c.client.CallUnary(ctx, ledgerListDaysSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2035,6 +2115,42 @@ func (h ledgerHandler) getSettlement(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.GetSettlement(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getBankSettlement(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetSettlementRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetBankSettlement(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) closeDay(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.CloseDayRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CloseDay(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listDays(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ListDaysRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListDays(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,8 @@ type bookedNetwork struct {
 	final     uint64
 }
 
-func bookNetwork(b *testing.B) *bookedNetwork {
+// bookNetwork calls each of first before the payments.
+func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
 	n, ctx := &bookedNetwork{people: workload.NewPopulation(workload.Config{Seed: rand.Uint64(), Accounts: *bookedAccounts, Outposts: 5})}, b.Context()
 	n.Lab = labtest.Start(b, lab.Options{Openings: network.Listed(n.people.Openings()), Speed: 240})
 	config := rig.Must(n.ClientConfig(0))(b)
@@ -50,7 +51,10 @@ func bookNetwork(b *testing.B) *bookedNetwork {
 	b.Cleanup(n.bank.Close)
 	var senders errgroup.Group
 	senders.Go(func() error { return os.WriteFile(n.tokenFile, []byte(config.Token), 0o600) })
-	n.final = uint64(*bookedAccounts)
+	n.final = uint64(*bookedAccounts) + 1 // with the entry that gives the bank its accounts
+	for _, do := range first {
+		do(n)
+	}
 	for home := range entry.Outpost(5) {
 		const rows = 2000
 		c, g, batches := rig.Must(n.Client(home))(b), n.people.Generator(home, 0), int(n.people.Share(home)*float64(*bookedPayments)/rows)
@@ -183,4 +187,65 @@ func (n *bookedNetwork) timePastBalance(b *testing.B, rank int) {
 	slices.Sort(took)
 	b.ReportMetric(took[len(took)/2], "median-ms")
 	b.ReportMetric(took[len(took)*95/100], "p95-ms")
+}
+
+// BenchmarkScheme times a bank's position and its day's statements, beside those of the same entries as a period. Every outpost has two more banks.
+func BenchmarkScheme(b *testing.B) {
+	var operator *client.Client
+	var since, until uint64
+	n := bookNetwork(b, func(n *bookedNetwork) {
+		operator = rig.Must(n.Client(0))(b)
+		b.Cleanup(operator.Close)
+		for home := range entry.Outpost(4) {
+			c := rig.Must(n.Client(home + 1))(b)
+			for name, accounts := range map[string]string{"ares": "1-2000,50001-200000", "boreal": "2001-50000"} {
+				rig.Must(c.IssueToken(b.Context(), &api.IssueTokenRequest{Role: api.RoleBank, Bank: name, Accounts: accounts, DepositLimitMinor: new(int64(0))}))(b)
+			}
+			c.Close()
+		}
+		since = n.closeDay(b, operator, 1) + 1
+	})
+	until = n.closeDay(b, operator, 2)
+	period := fmt.Sprint(" --since ", since, " --until ", until)
+	n.timeCommand(b, "position", "settlement --banks")
+	n.timeCommand(b, "position-of-a-period", fmt.Sprint("settlement --banks --since ", since+(until-since)/7, " --until ", until-(until-since)/9))
+	caches := rig.Must(filepath.Glob(filepath.Join(n.Dir(), "earth-1-*", "data", "*", "positions")))(b)
+	for _, cache := range caches {
+		rig.Must(0, os.RemoveAll(cache))(b)
+	}
+	if len(caches) == 0 {
+		b.Fatal("no cache was found")
+	}
+	n.timeCommand(b, "position-with-no-cache", "settlement --banks")
+	for range 2 {
+		n.timeCommand(b, "books-of-a-period", "statement --all-accounts --json"+period)
+		n.timeCommand(b, "books-of-a-day", "statement --all-accounts --json --day 2")
+		n.timeCommand(b, "account-in-a-period", "statement earth-1:77 --format camt053 --since 2020-01-01")
+		n.timeCommand(b, "account-on-a-day", "statement earth-1:77 --format camt053 --day 2")
+	}
+	s := rig.Must(n.bank.GetBankSettlement(b.Context(), &api.GetSettlementRequest{Until: api.AtPosition(until)}))(b)
+	var total, accounts int64
+	for page, err := range n.bank.Books(b.Context(), &api.GetBooksRequest{Day: 2}) {
+		if len(rig.Must(page, err)(b).Entries) > 0 {
+			break
+		}
+		for _, a := range page.Accounts {
+			total, accounts = total+a.ClosingMinor, accounts+1
+		}
+	}
+	if b.Logf("the bank has %d accounts", accounts); total != s.Banks[0].ClosingMinor {
+		b.Fatalf("its position is %d, and its accounts close with %d", s.Banks[0].ClosingMinor, total)
+	}
+}
+
+// closeDay closes a day at earth-1 once all entries are final there, and gives their number.
+func (n *bookedNetwork) closeDay(b *testing.B, operator *client.Client, day uint64) (final uint64) {
+	labtest.Await(b, "all to be final", func() bool {
+		last := final
+		time.Sleep(10 * time.Second) // a light time to the farthest outpost, and some more
+		final = rig.Must(operator.GetHash(b.Context(), &api.GetHashRequest{}))(b).FinalPosition
+		return final == last && final >= n.final
+	})
+	rig.Must(operator.CloseDay(b.Context(), &api.CloseDayRequest{Day: day}))(b)
+	return final
 }

@@ -51,7 +51,8 @@ type commands struct {
 	Account   accountCommand   `cmd:"" group:"money" help:"Open, fund, freeze, rename, limit and close accounts."`
 
 	History    historyCommand    `cmd:"" group:"audit" help:"Export or follow the final history."`
-	Settlement settlementCommand `cmd:"" group:"audit" help:"Sum what each outpost paid each other one."`
+	Settlement settlementCommand `cmd:"" group:"audit" help:"Sum what each outpost or bank paid each other one."`
+	Day        dayCommand        `cmd:"" group:"audit" help:"Close an outpost's day, even in a blackout, or list its days."`
 	Verify     verifyCommand     `cmd:"" group:"audit" help:"Replay every outpost's history, and check it."`
 
 	Init initCommand `cmd:"" group:"machines" help:"Write a folder for each replica of a new network."`

@@ -28,6 +28,7 @@ type statementCommand struct {
 	AllAccounts bool    `help:"In place of one account, take every account of the outpost that the token may read."`
 	ByAccount   bool    `help:"With --all-accounts and --format csv, print one statement after another, as the table does."`
 	Find        *string `type:"text" placeholder:"TEXT" help:"List only the payments that have this UETR or end-to-end id."`
+	Day         *uint64 `placeholder:"N" help:"In place of a period, take what this day's close has booked. See 'meridian day'."`
 	periodFlags
 	byFlag
 	Follow      bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
@@ -46,6 +47,8 @@ type statementCommand struct {
 func (*statementCommand) Help() string {
 	return `Lists an account's pending and final entries, newest first. A period has the entries that were accepted in it, or with --by stamp those stamped in it, and says if more may still arrive. It comes with opening, running and closing balances.
 
+A day's statement is booked even in a blackout. It opens with the balance that the last day closed with. Money that was spent ahead of its entries is one line, in_transit, which the next day reverses.
+
 With --all-accounts the entries are oldest first. JSON and CSV have each entry once, with the balances of both its accounts.
 
 With --follow it starts at --since, or else with what is pending now, and goes on oldest first. Every entry comes exactly once as "final", and at most once before that as "accepted", "incoming" or "spendable".
@@ -57,7 +60,7 @@ Examples:
 	meridian statement mars:42 --find inv-1041
 	meridian statement mars:42 --follow --cursor-file till.cursor --token-file shop.token
 	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-04-01 --format csv --by-account > march.csv
-	meridian statement --all-accounts --at mars --since 2027-03-01 --until 2027-03-02 --format camt053 > day.xml
+	meridian statement --all-accounts --at mars --day 12 --format camt053 > day.xml
 	meridian statement --all-accounts --at mars --follow --json --cursor-file bank.cursor --token-file bank.token`
 }
 
@@ -67,8 +70,9 @@ type statementSummary struct {
 	NextPage      string `json:"next_page"`
 	FinalPosition uint64 `json:"final_position"`
 	// Opening and Closing are set for a period. For all accounts they are sums.
-	Opening *int64 `json:"opening_minor,omitempty,string"`
-	Closing *int64 `json:"closing_minor,omitempty,string"`
+	Opening *int64     `json:"opening_minor,omitempty,string"`
+	Closing *int64     `json:"closing_minor,omitempty,string"`
+	Day     *dayReport `json:"day,omitempty"`
 	// PeriodFinal is set for a period that has an end.
 	PeriodFinal *bool `json:"period_final,omitempty"`
 	coverageReport
@@ -101,12 +105,12 @@ func (c *statementCommand) checkFlags() error {
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
-	return cmp.Or(c.checkFind(), c.checkCamt(), c.check())
+	return cmp.Or(c.checkDay(), c.checkFind(), c.checkCamt(), c.check())
 }
 
 // encoder says which columns the rows have.
 func (c *statementCommand) encoder(ctx context.Context, env *Env) (e export.Encoder, err error) {
-	e = export.Encoder{ByID: c.AllAccounts, Keys: c.AllAccounts && c.Find == nil, Balances: !c.Follow && c.Find == nil && (c.AllAccounts || c.Since.bound != nil || c.Until.bound != nil)}
+	e = export.Encoder{ByID: c.AllAccounts, Keys: c.AllAccounts && c.Find == nil, Balances: !c.Follow && c.Find == nil && (c.AllAccounts || c.hasBalances())}
 	if c.AllAccounts {
 		e.Network, err = env.Network(ctx)
 	} else {
@@ -150,6 +154,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		err = out.end(summary, err)
 	} else if err == nil {
 		fmt.Fprintf(env.Stdout, "\n%d entries, as %s sees them at final position %d.\n", out.rows, at, summary.FinalPosition)
+		if summary.Day != nil {
+			fmt.Fprint(env.Stdout, summary.Day.sentence(at))
+		}
 		if summary.Opening != nil {
 			fmt.Fprintf(env.Stdout, "The period opens with %s and closes with %s.\n", words.Amount(entry.Amount(*summary.Opening)), words.Amount(entry.Amount(*summary.Closing)))
 		}
@@ -178,17 +185,18 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 	limit := statementPage
 	if c.Limit != nil {
 		limit = int(*c.Limit)
-	} else if c.All || c.exporting() || c.Since.bound != nil || c.Until.bound != nil {
+	} else if c.All || c.exporting() || c.hasBalances() {
 		limit = math.MaxInt
 	}
 	bar := env.exportProgress()
 	defer bar.clear()
-	request := &api.GetStatementRequest{Account: c.Account, Since: c.bound(c.Since), Until: c.bound(c.Until), Page: c.Page, Unreleased: c.Unreleased || out.text}
+	request := &api.GetStatementRequest{Account: c.Account, Since: c.bound(c.Since), Until: c.bound(c.Until), Day: c.day(), Page: c.Page, Unreleased: c.Unreleased || out.text}
 	for {
 		request.Limit = uint32(min(limit-out.rows, api.MaxPage))
 		page, err := outpost.GetStatement(ctx, request)
 		if err == nil && request.Page == "" {
 			c.noteCoverage(env, summary, page.Coverage)
+			err = c.noteDay(summary, page.Day)
 			summary.Opening, summary.Closing = page.OpeningMinor, page.ClosingMinor
 			summary.noteAhead(page, request.Since == nil && request.Until == nil && page.NextPage == "")
 		}

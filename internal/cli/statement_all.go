@@ -40,7 +40,11 @@ func (c *statementCommand) listAll(ctx context.Context, env *Env, outpost *clien
 func (a *allAccounts) read(ctx context.Context, bar *progress, take func(*api.Books) error) error {
 	defer bar.clear()
 	s := a.summary
-	for page, err := range a.outpost.Books(ctx, &api.GetBooksRequest{Since: a.bound(a.Since), Until: a.bound(a.Until)}) {
+	var transit transitLines
+	for page, err := range a.outpost.Books(ctx, &api.GetBooksRequest{Since: a.bound(a.Since), Until: a.bound(a.Until), Day: a.day()}) {
+		if err == nil && s.Opening == nil {
+			err = a.noteDay(s, page.Day)
+		}
 		if err != nil {
 			return err
 		}
@@ -52,7 +56,7 @@ func (a *allAccounts) read(ctx context.Context, bar *progress, take func(*api.Bo
 		for _, account := range page.Accounts {
 			*s.Opening, *s.Closing, a.accounts = *s.Opening+account.OpeningMinor, *s.Closing+account.ClosingMinor, a.accounts+1
 		}
-		if err := take(page); err != nil {
+		if err := transit.pass(page, take); err != nil {
 			return err
 		}
 		bar.showPart("Reading", page.Progress)

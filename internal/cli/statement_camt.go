@@ -58,7 +58,7 @@ func (c *statementCommand) printCamt(ctx context.Context, env *Env, outpost *cli
 		return err
 	}
 	if a.bar.clear(); !options.Final {
-		fmt.Fprintln(env.Stderr, "The closing balance is an expected one (XPCD). A booked one (CLBD) needs an --until that is final.")
+		fmt.Fprintln(env.Stderr, "The closing balance is an expected one (XPCD). A booked one (CLBD) needs a --day, or an --until that is final.")
 	}
 	fmt.Fprint(env.Stderr, summary.detailsCaveat(), summary.caveat(summary.At))
 	return nil
@@ -70,6 +70,10 @@ func (a *allAccounts) camtOptions(ctx context.Context) (camt.Options, error) {
 	o := camt.Options{
 		Network: n.ID, Currency: cmp.Or(string(a.Currency), n.Currency.Code()), Since: n.Genesis, Until: now.Add(time.Millisecond), Created: now,
 		Final: a.summary.PeriodFinal != nil && *a.summary.PeriodFinal, DetailsPending: a.summary.DetailsPending > 0, Screen: isTerminal(a.env.Stdout),
+	}
+	if d := a.summary.Day; d != nil {
+		o.Day, o.CloseID, o.Since, o.Until, o.Final = d.Day, d.ID, d.OpenedAt, d.ClosedAt, true
+		return o, err
 	}
 	if a.Since.bound != nil {
 		o.Since = a.Since.bound.GetTime().AsTime()
@@ -95,8 +99,14 @@ func (a *allAccounts) gatherOne(ctx context.Context, statements *books.Statement
 	account, home := &api.Books_Account{Account: balance.Account, Name: balance.Name}, a.out.encoder.Account.Home()
 	since := cmp.Or(a.bound(a.Since), api.AtAcceptance(statements.Network.Genesis.Truncate(time.Second))) // only a period has balances
 	request := &api.GetStatementRequest{Account: a.Account, Since: since, Until: a.bound(a.Until), Limit: api.MaxPage, Unreleased: true}
+	if a.Day != nil {
+		request.Since, request.Day = nil, *a.Day
+	}
 	for first := true; first || request.Page != ""; first = false {
 		page, err := a.outpost.GetStatement(ctx, request)
+		if err == nil && first {
+			err = a.noteDay(a.summary, page.Day)
+		}
 		switch {
 		case err != nil:
 			return err

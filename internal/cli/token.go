@@ -50,7 +50,8 @@ type tokenReport struct {
 	ExpiresAt time.Time   `json:"expires_at,omitzero"`
 	Revoked   bool        `json:"revoked"`
 	Share     token.Share `json:"share,omitzero"`
-	// These three are a bank's.
+	// These four are a bank's.
+	Bank         string `json:"bank,omitempty"`
 	Accounts     string `json:"accounts,omitempty"`
 	DepositLimit *int64 `json:"deposit_limit_minor,omitempty,string"`
 	NetDeposits  *int64 `json:"net_deposits_minor,omitempty,string"`
@@ -66,8 +67,8 @@ func newTokenReport(outpost string, t *api.Token) tokenReport {
 	return tokenReport{
 		ID: t.Id, Outpost: outpost, Role: t.Role, Account: t.Account, ReadOnly: t.ReadOnly, Label: t.Label,
 		IssuedAt: optionalTime(t.IssuedAt), ExpiresAt: optionalTime(t.ExpiresAt), Revoked: t.Revoked,
-		Share:    token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
-		Accounts: t.Accounts, DepositLimit: t.DepositLimitMinor, NetDeposits: t.NetDepositsMinor,
+		Share: token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
+		Bank:  t.Bank, Accounts: t.Accounts, DepositLimit: t.DepositLimitMinor, NetDeposits: t.NetDepositsMinor,
 	}
 }
 
@@ -86,6 +87,7 @@ type issueCommand struct {
 	Role           string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
 	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
 	Accounts       string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
+	Bank           string  `placeholder:"NAME" help:"The bank's name, which is the same at every outpost. By default it keeps the one that it has."`
 	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit. A new bank needs one, and so does every bank after a restore."`
 	UnusedAccounts string  `placeholder:"35000-39999" help:"The numbers that the bank has never given out. After a restore, its openings need these, or must name their accounts."`
 	At             string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
@@ -108,7 +110,7 @@ Examples:
 	meridian token issue --account mars:42 --read-only --label "Till 2" --out till.token
 	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
 	meridian token issue --role auditor --at luna --expires 30d > auditor.token
-	meridian token issue --role bank --at mars --accounts 30000-39999 --deposit-limit 250000.00 --out bank.token
+	meridian token issue --role bank --bank ares --at mars --accounts 30000-39999 --deposit-limit 250000.00 --out bank.token
 	meridian token issue --account mars:42 --link
 	meridian token issue --file branch.csv --out tokens.csv`
 }
@@ -137,8 +139,8 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	switch holder := c.Role == api.RoleHolder; {
 	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
 		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
-	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && (c.DepositLimit != nil || c.UnusedAccounts != ""):
-		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --accounts, --unused-accounts or --deposit-limit")
+	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && (c.DepositLimit != nil || c.UnusedAccounts != "" || c.Bank != ""):
+		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --bank, --accounts, --unused-accounts or --deposit-limit")
 	case c.File != "":
 		return c.issueFile(ctx, env)
 	case holder && c.Account == "":
@@ -173,7 +175,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link, Key: key, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts, FormerSenders: senders,
+			Share: c.share(), Link: c.Link, Key: key, Bank: c.Bank, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts, FormerSenders: senders,
 		})
 		if err != nil {
 			return err

@@ -155,6 +155,9 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 			if t.Share != (token.Share{}) && t.Share != token.HolderShare {
 				role += fmt.Sprintf(", %d then %d/s", t.Share.Burst, t.Share.PerSecond)
 			}
+			if t.Bank != "" {
+				role += ", " + t.Bank
+			}
 			if t.NetDeposits != nil {
 				role += ", " + t.deposits()
 			}

@@ -27,7 +27,7 @@ type verifyCommand struct {
 }
 
 func (*verifyCommand) Help() string {
-	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. The names, daily limits and members that each outpost shows must follow from its history. An outpost for which it has no token is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if it could not finish: an outpost did not answer, or a receipt or the checkpoint is ahead of all that did.
+	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. The names, daily limits, members and banks' positions that each outpost shows must follow from its history. An outpost for which it has no token is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if it could not finish: an outpost did not answer, or a receipt or the checkpoint is ahead of all that did.
 
 With --resume it replays only the new entries. Each history must come to its own final hash from the one that was saved, so a history that has been rewritten fails. Old entries are read again only where a receipt, a refund or the checkpoint needs them, and must then be the same. Keep the file where the outposts' operators can't change it.
 

@@ -107,24 +107,27 @@ var (
 
 //nolint:revive // These are package query's.
 type (
-	Balance       = query.Balance
-	BookedAccount = query.BookedAccount
-	BooksPage     = query.BooksPage
-	Bound         = query.Bound
-	Coverage      = query.Coverage
-	Found         = query.Found
-	HistoryPage   = query.HistoryPage
-	KeyReader     = query.KeyReader
-	Page          = query.Page
-	PastBalance   = query.PastBalance
-	Period        = query.Period
-	Queries       = query.Queries
-	Row           = query.Row
-	Search        = query.Search
-	Sequels       = query.Sequels
-	Settlement    = query.Settlement
-	State         = query.State
-	Summary       = query.Summary
+	Balance        = query.Balance
+	BankSettlement = query.BankSettlement
+	BookedAccount  = query.BookedAccount
+	BooksPage      = query.BooksPage
+	Bound          = query.Bound
+	Coverage       = query.Coverage
+	Day            = query.Day
+	Ends           = query.Ends
+	Found          = query.Found
+	HistoryPage    = query.HistoryPage
+	KeyReader      = query.KeyReader
+	Page           = query.Page
+	PastBalance    = query.PastBalance
+	Period         = query.Period
+	Queries        = query.Queries
+	Row            = query.Row
+	Search         = query.Search
+	Sequels        = query.Sequels
+	Settlement     = query.Settlement
+	State          = query.State
+	Summary        = query.Summary
 )
 
 // These are package query's.

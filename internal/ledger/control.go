@@ -57,6 +57,9 @@ type Control struct {
 	Roster *roster.Command `json:",omitempty"`
 	// Part is a command of one of the ledger's parts, from Format5 on.
 	Part *part.Command `json:",omitempty"`
+	// NameBank and CloseDay need Format7. NameBank may go with the Part that finishes the bank's draft.
+	NameBank *BankName `json:",omitempty"`
+	CloseDay *DayClose `json:",omitempty"`
 
 	// applyPart is Part, decoded.
 	applyPart func(part.Env) error
@@ -80,7 +83,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 			}
 			return nil
 		})
-	case c.Credit != "" && l.recovery.Unfit(): // it makes an entry, so like a payment it gets no answer that would settle its key
+	case (c.Credit != "" || l.keepsBooks(c)) && l.recovery.Unfit(): // it makes an entry, so like a payment it gets no answer that would settle its key
 		return ErrHalted, nil
 	case c.Roster != nil:
 		return l.changeRoster(index, c)
@@ -125,6 +128,10 @@ func (l *Ledger) control(c *Control) error {
 		return ErrRevoked
 	case l.keeper.InDoubt() && (c.IssueToken != nil || c.IssueTokens != nil || l.keeper.Keeps(c.By)):
 		refusal = revoking.ErrInDoubt
+	case c.CloseDay != nil:
+		refusal = l.closeDay(c.CloseDay)
+	case l.keepsBooks(c):
+		refusal = l.changeBanks(c)
 	case c.Part != nil:
 		refusal = c.applyPart(l.partEnv(l.applying.Load()))
 	case c.IssueToken != nil:
@@ -186,7 +193,7 @@ func (l *Ledger) logControl(c *command, refusal error) {
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
-	if format < Format7 && c.Roster != nil && c.Roster.Excuse != nil {
+	if format < Format7 && (c.Roster != nil && c.Roster.Excuse != nil || c.NameBank != nil || c.CloseDay != nil) {
 		return nil, ErrOldFormat
 	}
 	return append(formats.Header(format, formats.ControlCommand, reading, len(body)), body...), err

@@ -81,8 +81,13 @@ func doAnything(o *Outpost, chance *rand.Rand) {
 	}
 }
 
-// eventfulNetwork has had every kind of entry, a join and a leave, and has come to rest.
-func eventfulNetwork(t *testing.T, chance *rand.Rand) []*Outpost {
+func keepBooks(o *Outpost) {
+	o.Charter("1-2")
+	Must(o.T, o.Control(ledger.Control{CloseDay: &ledger.DayClose{Day: 1}}))
+}
+
+// eventfulNetwork has had every kind of entry, a join and a leave, and has come to rest. newer makes the kinds that format 5 lacks.
+func eventfulNetwork(t *testing.T, chance *rand.Rand, newer ...func(*Outpost)) []*Outpost {
 	all := NewFoundedOutposts(t)
 	cover(all[Mars], 900)
 	work := func() {
@@ -94,6 +99,11 @@ func eventfulNetwork(t *testing.T, chance *rand.Rand) []*Outpost {
 				o.Tick(2 * time.Minute)
 			}
 			Converge(all)
+		}
+	}
+	for _, o := range all {
+		for _, do := range newer {
+			do(o)
 		}
 	}
 	work()
@@ -138,6 +148,9 @@ func stateOf(o *Outpost) (lines []string) {
 	hash, _, err := o.HashAt(s.Final.Position)
 	Must(o.T, err)
 	lines = append(lines, fmt.Sprintf("roster %+v %+v", s.Roster.Standing, s.Roster.Events), fmt.Sprint("owed ", s.Owed), fmt.Sprint("hash ", s.Final.Position, hash))
+	banks, err := o.BankSettlement(ledger.Period{})
+	Must(o.T, err)
+	lines = append(lines, fmt.Sprintf("banks %+v", banks))
 	for _, row := range o.Rows(ledger.Period{}) {
 		if row.Kind == entry.Open {
 			lines = append(lines, fmt.Sprintf("account %d: %+v", row.To, o.BalanceOf(row.To)))
@@ -159,7 +172,7 @@ func TestStateDoesNotDependOnHowStreamsWereCut(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			chance := rand.New(rand.NewPCG(seed, 64))
-			all := eventfulNetwork(t, chance)
+			all := eventfulNetwork(t, chance, keepBooks)
 			kinds := map[entry.Kind]bool{}
 			for _, row := range all[Earth].Rows(ledger.Period{}) {
 				kinds[row.Kind] = true

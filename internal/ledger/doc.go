@@ -19,6 +19,8 @@
 //	managing   closed accounts, new names and daily limits
 //	dating     dated payments, and their release
 //	banking    the banks that share the outpost
+//	positions  which bank has each account, and what banks have paid each other
+//	booking    the days that the outpost has closed
 //	keying     each key's first answer, and guards for keys that were lost
 //	detailing  payments' details, and their parcels
 //	advising   credit advices for an outpost that is far behind

@@ -22,6 +22,7 @@ import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/ledger/booking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/detailing"
@@ -37,6 +38,7 @@ import (
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/paying"
+	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/restoring"
@@ -106,7 +108,7 @@ func NewLoops(rt loop.Runtime) Loops {
 type Options struct {
 	// SnapshotWork is the work between snapshots, in entries. It bounds a restart's replay.
 	SnapshotWork int
-	// BacklogSpan is the least pending entries of a stream that are summed together.
+	// BacklogSpan is the least entries of a stream that are summed together, by account while pending and by bank once final.
 	BacklogSpan entry.Number
 	Store       streamstore.Options
 	Keys        keys.Options
@@ -202,6 +204,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.details = detailing.Part.In(l.parts)
 	l.details.Waiters.Watches, l.keys.Details, l.own.Details, l.own.Drops = c.Watches, l.details, l.details, &l.keys.Drops
 	l.own.Banks = banking.Part.In(l.parts)
+	l.own.Books = &paying.Bookkeeper{Own: l.own, Assignments: positions.Part.In(l.parts), Days: booking.Part.In(l.parts)}
 	l.accounts.Unreserved, l.accounts.Format = l.own.Banks.Unreserved, format
 	l.own.Holds = &holding.Keeper{State: holding.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Dated: l.releaser.State}
 	l.own.Manager = &managing.Manager{State: managing.Part.In(l.parts), Home: c.Home, Accounts: l.accounts, Standing: &m.Roster.Standing, Common: &l.streams.CommonFormat}
@@ -297,6 +300,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 		return err
 	}
 	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
+	l.Positions = positions.NewCache(c.FS, c.FS.PathJoin(c.Dir, positionsDir), cmp.Or(c.Options.BacklogSpan, positions.DefaultSpan), saved.Tip.Counts)
 	l.streams.View, l.streams.Tip = l.streams.Store.View(), saved.Tip
 	l.streams.StartFinalizer(l.accounts)
 	l.ingester.Store = l.streams.Store

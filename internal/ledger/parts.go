@@ -3,6 +3,7 @@ package ledger
 import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/ledger/booking"
 	"meridian.example/meridian/internal/ledger/cards"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -11,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/ledger/spendable"
@@ -22,6 +24,8 @@ var parts = []part.Kind{
 	cards.Part,
 	banking.Part,
 	banking.KeysPart,
+	positions.Part,
+	booking.Part,
 	shipping.Part,
 	doubts.Part,
 	arriving.Part,

@@ -10,6 +10,9 @@ func (l *Ledger) followTerms(in *intake.Result) {
 	for _, e := range in.Events {
 		l.Roster.Note(e)
 	}
+	for _, a := range in.Assignments {
+		l.own.Books.Assignments.Add(a)
+	}
 	for i := range in.Changes {
 		l.own.Manager.Book(in.Changes[i].From.Home(), 0, &in.Changes[i])
 	}
@@ -21,6 +24,7 @@ func (l *Ledger) attend() error {
 	if err != nil || l.recovery.Unfit() || l.Roster.Left.Has(l.Home) {
 		return err
 	}
+	l.own.Books.RecordOldBanks()
 	more, err := l.batches.Attend()
 	if more || windingUp {
 		l.moreDue.Store(true)

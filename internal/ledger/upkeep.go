@@ -20,7 +20,7 @@ type upkeep struct {
 	stopped atomic.Bool
 	onError func(error)
 
-	streams, keys, tokens, details, backlog backgroundTask
+	streams, keys, tokens, details, backlog, banks backgroundTask
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -98,6 +98,7 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
 	start(&l.upkeep.details, l.config.Loops.Details, l.details.Log.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
+	start(&l.upkeep.banks, l.config.Loops.Snapshots, func() (bool, error) { return l.SumForBanks(), nil })
 }
 
 // maintainStreams writes out what new entries have left in memory: full blocks, and the names of new accounts.
@@ -116,6 +117,9 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 	if wake {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
+	}
+	if kind == formats.StepCommand && l.Positions.Due(l.own.Books.Assignments.Items(), l.streams.Tip.Counts) {
+		l.upkeep.banks.wake()
 	}
 	if err := l.keepUpWithDetails(wake); err != nil {
 		return err

@@ -120,11 +120,13 @@ func Start(c Config) (*Replica, error) {
 	apply.resume()
 	r.vault.start()
 
+	days := &dayCloser{place: here, state: state, control: r.controller}
 	watch := linkWatch{place: here, links: links.Links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
 		r.keys.keep(now(), r.gossip.All(), r.controller)
 		registrar.attend()
+		days.attend()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
 		r.reporter.WatchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})

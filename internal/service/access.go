@@ -26,6 +26,7 @@ var (
 	anyoneUrgent   = access{anyone, "", admission.Urgent}
 	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", admission.Read}
 	auditorStream  = access{auditor.allows, auditor.needs, admission.Stream}
+	auditorOrBank  = access{func(c *token.Claims) bool { return c.Audits() || c.Role == token.Bank }, "an auditor's, operator's or bank's token", admission.Read}
 	operator       = access{(*token.Claims).Operates, "an operator's token", admission.Urgent}
 	operatorRead   = access{operator.allows, operator.needs, admission.Read}
 	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", admission.Urgent}
@@ -58,6 +59,9 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFollowHistoryProcedure:     auditorStream,
 	apiconnect.LedgerGetHashProcedure:           auditor,
 	apiconnect.LedgerGetSettlementProcedure:     auditor,
+	apiconnect.LedgerGetBankSettlementProcedure: auditorOrBank,
+	apiconnect.LedgerCloseDayProcedure:          operator,
+	apiconnect.LedgerListDaysProcedure:          reader,
 	apiconnect.LedgerOpenAccountProcedure:       managerPayment,
 	apiconnect.LedgerOpenAccountsProcedure:      managerPayment,
 	apiconnect.LedgerDepositProcedure:           managerPayment,

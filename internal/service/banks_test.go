@@ -110,7 +110,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 			vague[name] = value
 		}
 	}
-	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens", "ListAccounts", "GetBooks"}
+	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens", "ListAccounts", "GetBooks", "GetBankSettlement", "ListDays"}
 
 	c, methods := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {

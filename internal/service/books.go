@@ -25,11 +25,14 @@ type booksRequest interface {
 	GetPage() string
 }
 
-// readBooks gives a page of the books of the caller's accounts, and its next_page. It calls start for the first page's cursor.
-func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
+// readBooks gives a page of the books of the caller's accounts, and its next_page. It calls start for the first page's cursor. day is 0 unless they are a day's.
+func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, within ledger.Period, day uint64, start func(*ledger.Queries) ([]byte, error)) (_ ledger.BooksPage, next string, _ error) {
 	accounts := callerOf(ctx).Accounts()
 	callerOf(ctx).ChargeAsSweep()
 	limit, limitErr := pageSize(in.GetLimit(), api.FeedPage, api.MaxPage)
+	if day != 0 {
+		kind = fmt.Sprint(kind, " of day ", day, ":")
+	}
 	asked := s.ofAccounts(kind, accounts)
 	asked.period = within
 	at, cursorErr := resume(in.GetPage(), asked)
@@ -42,11 +45,11 @@ func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, w
 				return page, err
 			}
 		}
-		if page, err = l.Books(accounts, at.place, at.period.ByAcceptance(), limit); err != nil {
+		if page, err = l.Books(accounts, at.place, day != 0 || at.period.ByAcceptance(), limit); err != nil {
 			return page, err
 		}
 		for _, a := range page.Accounts {
-			if !a.Known() {
+			if day == 0 && !a.Known() {
 				return page, fmt.Errorf("%s: %w", s.net().FormatAccount(a.ID), ledger.ErrLateCredit)
 			}
 		}
@@ -62,7 +65,7 @@ func (s *queries) ListAccounts(ctx context.Context, in *api.ListAccountsRequest)
 		return nil, err
 	}
 	out, last := new(api.AccountList), lastIncluded(end)
-	page, next, err := s.readBooks(ctx, in, "accounts", ledger.Period{Until: end}, func(l *ledger.Queries) (_ []byte, err error) {
+	page, next, err := s.readBooks(ctx, in, "accounts", ledger.Period{Until: end}, 0, func(l *ledger.Queries) (_ []byte, err error) {
 		if last.Accepted != 0 {
 			if out.Coverage, err = s.acceptedCoverage(l, last.Accepted); err != nil {
 				return nil, err
@@ -88,8 +91,16 @@ func (s *queries) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.B
 	if err != nil {
 		return nil, err
 	}
+	if in.Day != 0 && within != (ledger.Period{}) {
+		return nil, malformed("give a day or a period, and not both")
+	}
 	out := new(api.Books)
-	page, next, err := s.readBooks(ctx, in, "books", within, func(l *ledger.Queries) (_ []byte, err error) {
+	page, next, err := s.readBooks(ctx, in, "books", within, in.Day, func(l *ledger.Queries) (_ []byte, err error) {
+		if in.Day != 0 {
+			day, cursor, err := l.DayCursor(in.Day)
+			out.Day = s.day(&day)
+			return cursor, err
+		}
 		if out.Coverage, err = s.periodCoverage(l, within); err != nil {
 			return nil, err
 		}
@@ -101,7 +112,9 @@ func (s *queries) GetBooks(ctx context.Context, in *api.GetBooksRequest) (*api.B
 	out.Entries, out.NextPage, out.FinalPosition, out.Progress = s.entries(page.Rows), next, uint64(page.FinalPosition), page.Progress
 	out.DetailsPending = countPending(out.Entries)
 	out.Accounts = each(page.Accounts, func(a *ledger.BookedAccount) *api.Books_Account {
-		return &api.Books_Account{Account: s.net().FormatAccount(a.ID), Name: a.Name, OpeningMinor: int64(a.Opening), ClosingMinor: int64(a.Closing)}
+		out := &api.Books_Account{Account: s.net().FormatAccount(a.ID), Name: a.Name}
+		out.OpeningMinor, out.ClosingMinor, out.WasInTransitMinor, out.InTransitMinor = booked(a.Ends)
+		return out
 	})
 	return out, nil
 }

@@ -44,5 +44,5 @@ func TestAllPagesOfTheBooksShowOneMomentAtAnyReplica(t *testing.T) {
 	equal(t, "the totals, entries and progress", fmt.Sprint(list.TotalMinor, closing, entries, books.Progress), fmt.Sprint(total, total, 6, 1))
 
 	holder := n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 5)})})
-	equal(t, "a holder's list", rig.Must(holder.ListAccounts(ctx, &api.ListAccountsRequest{AsOf: api.AtPosition(rig.Accounts + 2)}))(t).TotalMinor, rig.Balance-14)
+	equal(t, "a holder's list", rig.Must(holder.ListAccounts(ctx, &api.ListAccountsRequest{AsOf: api.AtPosition(rig.Accounts + 4)}))(t).TotalMinor, rig.Balance-14)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -93,6 +92,9 @@ func (s *queries) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	account, accountErr := s.readable(ctx, in.Account)
 	within, periodErr := period(in.Since, in.Until)
 	limit, limitErr := pageSize(in.Limit, statementPage, api.MaxPage)
+	if in.Day != 0 && accountErr == nil && limitErr == nil {
+		return s.dayStatement(ctx, in, account, limit)
+	}
 	asked := s.pageLabel(account)
 	asked.period = within
 	at, cursorErr := resume(in.Page, asked)
@@ -184,15 +186,12 @@ func (s *queries) GetSettlement(ctx context.Context, in *api.GetSettlementReques
 	}
 	out := &api.Settlement{
 		FirstPosition: uint64(sums.First), LastPosition: uint64(sums.Last),
-		Final: sums.Complete && (coverage == nil || coverage.Complete) || coverage.GetFinal(), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
+		Final: settled(&sums, coverage), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
 	}
 	for from, row := range sums.Gross {
 		for to, gross := range row {
 			if from != to {
-				out.Flows = append(out.Flows, &api.Settlement_Flow{
-					From: s.net().Name(entry.Outpost(from)), To: s.net().Name(entry.Outpost(to)),
-					GrossMinor: gross.String(), NetMinor: new(big.Int).Sub(gross.Big(), sums.Gross[to][from].Big()).String(),
-				})
+				out.Flows = append(out.Flows, flow(s.net().Name(entry.Outpost(from)), s.net().Name(entry.Outpost(to)), gross, sums.Gross[to][from]))
 			}
 		}
 	}

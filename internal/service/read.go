@@ -139,6 +139,8 @@ func measurePage(result any) (count int, bytes int64) {
 		return 0, int64(len(page.contacts)) * admission.ContactBytes
 	case ledger.Settlement:
 		return 0, int64(len(page.Gross)*len(page.Gross)) * admission.ContactBytes
+	case ledger.BankSettlement:
+		return 0, int64(len(page.Flows)+len(page.Banks)) * admission.ContactBytes
 	case *api.ListTokensResponse:
 		return 0, int64(len(page.GetTokens())) * admission.PageRowBytes
 	case *api.LookUpKeysResponse:

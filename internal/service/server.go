@@ -131,6 +131,7 @@ type handlers struct {
 	*queries
 	*tokenCalls
 	*controls
+	*dayCalls
 	*statusCalls
 }
 
@@ -209,6 +210,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		&queries{here, s.reading, words},
 		&tokenCalls{local: here, verifier: s.verifier, reading: s.reading, writing: s.writing, wording: words, auditLog: s.audits},
 		&controls{here, s.reading, s.writing, s.audits, r},
+		&dayCalls{here, s.reading, s.writing, words},
 		&statusCalls{here, s.peers, s.shares},
 	}
 	return s, nil

@@ -32,6 +32,9 @@ func keyedText(in *api.IssueTokenRequest, claims *token.Claims) []byte {
 	if in.UnusedAccounts != "" {
 		request = fmt.Appendf(request, " unused %q", in.UnusedAccounts)
 	}
+	if in.Bank != "" {
+		request = fmt.Appendf(request, " bank %q", in.Bank)
+	}
 	if in.Link {
 		request = append(request, " link"...)
 	}

@@ -80,8 +80,8 @@ func (s *tokenCalls) IssueToken(ctx context.Context, in *api.IssueTokenRequest) 
 		if first, found := l.Token(record.ID); found { // after a repeat, the record is that of the first attempt
 			record = &first
 		}
-		banks := l.Banks()
-		if bank := banks.Of(record.Accounts.At(0)); bank != nil { // a bank loses accounts only once all its tokens have ended
+		facts := bankFactsOf(l.Queries)
+		if bank := facts.banks.Of(record.Accounts.At(0)); bank != nil { // a bank loses accounts only once all its tokens have ended
 			claims.Bank.ID = bank.ID
 		}
 		out, err := s.signRecorded(claims, record)
@@ -91,7 +91,7 @@ func (s *tokenCalls) IssueToken(ctx context.Context, in *api.IssueTokenRequest) 
 		if claims.Role == token.Bank { // only a copy of the outpost's own can bring a bank back
 			s.node.AwaitVault(ctx)
 		}
-		withDeposits(out.Token, record, &banks)
+		facts.addTo(out.Token, record)
 		return out, nil
 	})
 }
@@ -241,7 +241,7 @@ func (s *tokenCalls) ListTokens(ctx context.Context, in *api.ListTokensRequest) 
 		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
 		oldest, inUse := s.verifier.tokens.Generations()
 		out.OldestTokens, out.KeyGeneration = uint32(oldest), uint32(inUse)
-		who, banks := callerOf(ctx), l.Banks()
+		who, banks := callerOf(ctx), bankFactsOf(l)
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			id := token.ID(t.ID)
 			if seen++; id > last {
@@ -251,7 +251,7 @@ func (s *tokenCalls) ListTokens(ctx context.Context, in *api.ListTokensRequest) 
 				break
 			}
 			if usedLink := id == id.OfLink() && t.Role == ""; !usedLink && who.oversees(&t) && (account.None() || t.Account == account) {
-				out.Tokens = append(out.Tokens, withDeposits(s.tokenMessage(&t), &t, &banks))
+				out.Tokens = append(out.Tokens, banks.addTo(s.tokenMessage(&t), &t))
 			}
 		}
 		return out, l.TokensErr()

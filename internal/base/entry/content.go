@@ -12,18 +12,22 @@ func MotionOf(stream Outpost, memo string) (Motion, error) {
 }
 
 // CheckFirstMemo fails if the first entry is of a kind whose memo has a fixed form, and its memo has another. The error names what was found.
-func (p Packed) CheckFirstMemo() error {
+func (p Packed) CheckFirstMemo() (err error) {
 	h := p.First()
-	if h.Kind() != Roster && h.Kind() != Choice {
+	if !h.Kind().OfOutpost() {
 		return nil
 	}
-	memo := p[:h.Size()].Unpack(nil)[0].Memo
-	if h.Kind() == Roster {
-		_, err := MotionOf(h.Stream(), memo)
-		return err
+	switch memo := p[:h.Size()].Unpack(nil)[0].Memo; h.Kind() {
+	case Roster:
+		_, err = MotionOf(h.Stream(), memo)
+	case Assign:
+		_, err = ParseAssignment(memo)
+	case DayClose:
+		_, err = ParseBooking(memo)
+	case Choice:
+		if memo != OnArrival && memo != OnceFinal {
+			err = fmt.Errorf("the choice of credit %q", memo)
+		}
 	}
-	if memo != OnArrival && memo != OnceFinal {
-		return fmt.Errorf("the choice of credit %q", memo)
-	}
-	return nil
+	return err
 }

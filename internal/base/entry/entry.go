@@ -90,9 +90,11 @@ const (
 	Rename                 // gives From the name in Memo
 	Limit                  // lets From pay no more than its Sum in a day, unless Memo is NoLimit
 	Roster                 // an outpost joins or leaves; Memo is a Motion
+	Assign                 // some of the outpost's accounts are a bank's from here on; Memo is an Assignment
+	DayClose               // a day's close books a stream up to some entry; Memo is a Booking
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit", "roster"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit", "roster", "assign", "day_close"}
 
 // The memos of a Choice.
 const (

@@ -75,6 +75,8 @@ func (o Outpost) check() error {
 		return fmt.Errorf("it has %d replicas; use 3 or 5 (any odd number up to %d works)", o.Listed().Count(), MaxReplicas)
 	case o.Replicas[0].API == "" && o.CheckFounding() != nil:
 		return o.CheckFounding()
+	case o.DayClose.check() != nil:
+		return o.DayClose.check()
 	case o.Lead < 0 || o.Lead > MaxLead:
 		return fmt.Errorf("lead is %v; it must be from 0s to %v", o.Lead, MaxLead)
 	}

@@ -34,6 +34,7 @@ type emulatorFile struct {
 type outpostFile struct {
 	Name        string            `toml:"name"`
 	Lead        duration          `toml:"lead"`
+	DayClose    TimeOfDay         `toml:"day_close,omitempty"`
 	Count       *int              `toml:"replicas,omitempty"`
 	Buildings   []string          `toml:"buildings,omitempty"`
 	Receiver    string            `toml:"receiver,omitempty"`
@@ -137,7 +138,7 @@ func (f *networkFile) network() (*Network, error) {
 			o.Edition = Retired
 		}
 		n.Outposts = append(n.Outposts, Outpost{
-			Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver, Receivers: receiversFrom(o.Receivers), Vault: o.Vault, Memory: o.Memory.bytes(),
+			Name: o.Name, Lead: o.Lead.v, DayClose: o.DayClose, Replicas: replicas, Receiver: o.Receiver, Receivers: receiversFrom(o.Receivers), Vault: o.Vault, Memory: o.Memory.bytes(),
 			Incarnation: o.Incarnation, Edition: o.Edition,
 		})
 	}
@@ -230,7 +231,7 @@ func (n *Network) Marshal() ([]byte, error) {
 		f.Emulator = &emulatorFile{Control: n.Emulator.Control}
 	}
 	for _, o := range n.Outposts {
-		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver, Receivers: o.receiversFile(), Vault: o.Vault, Memory: sizeOf(o.Memory), Incarnation: o.Incarnation}
+		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, DayClose: o.DayClose, Receiver: o.Receiver, Receivers: o.receiversFile(), Vault: o.Vault, Memory: sizeOf(o.Memory), Incarnation: o.Incarnation}
 		if out.Retired = o.Edition == Retired; !out.Retired {
 			out.Edition = o.Edition
 		}

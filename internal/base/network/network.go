@@ -48,7 +48,9 @@ type Outpost struct {
 	// Lead is how far ahead of its clock it stamps. With each outpost's light time to Earth, the median wait
 	// for finality falls from 24 minutes to 7 s. It is 0 by default, since the far outposts then wait twice as long
 	// among themselves. Set it when most payments are near one outpost (journal/waiting.md).
-	Lead     time.Duration
+	Lead time.Duration
+	// DayClose is when it closes each day by itself (R30).
+	DayClose TimeOfDay
 	Replicas []Replica // an index here is a slot
 	// Receiver is the host:port of the process that copies datagrams to the replicas. With one, a leader's death
 	// costs no round trip of backlog: 11 minutes against 28 on a 10-minute link. There is none by default, since it

@@ -114,6 +114,9 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		if s.Err == nil {
 			s.Err = a.compareSettings(ctx, checker, a.Clients[histories[i].Outpost], &s)
 		}
+		if s.Err == nil {
+			s.Err = comparePositions(ctx, checker, a.Clients[histories[i].Outpost], histories[i].Outpost, &s)
+		}
 		if s.Err != nil {
 			o.Why, o.Err = s.Err.Error(), s.Err
 			continue

@@ -16,6 +16,8 @@ type account struct {
 	watched    bool
 	// managed says that it has been closed or limited.
 	managed bool
+	// bank is the place of its bank's tally, from 1, or 0 if that has yet to be looked up.
+	bank uint16
 }
 
 const pageBits = 12
@@ -42,4 +44,15 @@ func (t *accounts) total() entry.Amount {
 		}
 	}
 	return sum
+}
+
+// each visits the accounts from first to last, but for some that no entry has named.
+func (t *accounts) each(first, last entry.Account, visit func(entry.Account, *account)) {
+	for p := first >> pageBits; p <= last>>pageBits; p++ {
+		for i := 0; t[p] != nil && i < len(t[p]); i++ {
+			if id := p<<pageBits | entry.Account(i); first <= id && id <= last {
+				visit(id, &t[p][i])
+			}
+		}
+	}
 }

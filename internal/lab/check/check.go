@@ -52,6 +52,8 @@ const (
 	RuleOneSide      Rule = "one-side"        // an outpost's replicas have all been through the same takeovers, or the first of them
 	RuleReplicas     Rule = "replicas"        // an outpost's members are those that its operator chose, but for the one that is being added or removed
 	RuleDetails      Rule = "details"         // a payee sees exactly the payer's details, or is told that they are pending or lost; they arrive in the end, are lost only with their key, and reach no third outpost
+	RulePosition     Rule = "position"        // each bank's flows and position are what the history adds up to, and the nets add up to zero
+	RuleDay          Rule = "day"             // days are numbered in order, book every entry once, never change, and open as the last one closed
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

@@ -35,6 +35,8 @@ type Summary struct {
 	Covers   []Cover
 	// Settings is zero if the history has changed no name, limit or roster.
 	Settings Settings
+	// Positions has the banks' figures after ResumedAt. It is nil if the history has no bank.
+	Positions Positions
 	// ResumedAt is the position from which the replay went on, or 0. Stretches covers the whole history.
 	ResumedAt entry.Position
 	Stretches []Stretch
@@ -82,6 +84,7 @@ type replay struct {
 	arrivals  arrivals
 	terms     terms
 	settings  Settings
+	banks     banksReplay
 	unreached []sighting
 	summary   Summary
 	marks     []mark
@@ -96,6 +99,7 @@ type streamReplay struct {
 	held      bucket
 	unreached []held
 	releasing releasing
+	days      dayReplay
 }
 
 func (c *Checker) newReplay(h History) *replay {
@@ -205,7 +209,7 @@ func (r *replay) checkBatch(e *record) {
 func (r *replay) matchAnswers(e *record) {
 	s := &r.streams[e.stream]
 	if s.firstOwn != 0 && s.count >= s.firstOwn {
-		if e.kind != entry.Choice && e.kind != entry.Release && !r.unasked(e) { // no answer names its entry
+		if !e.kind.OfOutpost() && !r.unasked(e) { // no answer names its entry
 			s.held.add(s.count, e.fingerprint())
 		}
 		if s.count%bucketSize == 0 {
@@ -273,6 +277,7 @@ func (r *replay) finish(end error) error {
 	if len(r.settings.Accounts()) > 0 || r.settings.Roster != (Roster{}) {
 		r.summary.Settings = r.settings
 	}
+	r.summary.Positions = r.positions()
 	r.compareAhead()
 	if total := r.accounts.total(); total != r.summary.Money {
 		r.fail(RuleConservation, "balances sum to %d, but %d came in and stayed", total, r.summary.Money)

@@ -8,7 +8,9 @@ import (
 
 // apply gives an entry its effect on the accounts.
 func (r *replay) apply(ctx context.Context, e *record) error {
-	r.followTerms(e)
+	if r.followTerms(e); e.amount != 0 {
+		r.tallyBanks(e)
+	}
 	switch e.kind {
 	case entry.Hold:
 		return r.debit(ctx, e)
@@ -57,6 +59,10 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		a.frozen, a.byOperator = e.kind == entry.Freeze, e.kind == entry.Freeze && !ofBank
 	case entry.Choice:
 		r.choose(e)
+	case entry.Assign:
+		r.assign(e)
+	case entry.DayClose:
+		r.closeDay(e)
 	}
 	return nil
 }

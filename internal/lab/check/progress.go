@@ -11,7 +11,7 @@ import (
 )
 
 // progressVersion must rise with every change to what a replay keeps, and with every new rule. Earlier progress is then refused.
-const progressVersion = 1
+const progressVersion = 2
 
 // ErrProgress refuses progress that this checker did not write.
 var ErrProgress = errors.New("it was saved by another release, or is damaged")
@@ -88,10 +88,18 @@ func (r *replay) code(c *coder) {
 	for i := range streams {
 		number(c, &r.streams[i].count)
 		r.streams[i].releasing.code(c)
+		number(c, &r.streams[i].days.closed)
+		for other := range streams {
+			number(c, &r.streams[i].days.booked[other])
+		}
 	}
 	r.accounts.code(c)
 	r.terms.code(c)
 	r.roster.code(c)
+	list(c, &r.banks.assigned, func(a *assignment) {
+		number(c, &a.first, &a.last)
+		c.text(&a.bank)
+	})
 	table(c, r.settings.accounts, cmp.Compare, func(id *entry.Account, a *accountSettings) {
 		number(c, id)
 		number(c, &a.renamed, &a.limited)

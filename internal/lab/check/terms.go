@@ -95,7 +95,7 @@ func (r *replay) followTerms(e *record) {
 	if e.kind == entry.Cover {
 		r.terms.covers[r.life(e)] = append(r.terms.covers[r.life(e)], r.streams[e.stream].count)
 	}
-	if e.kind == entry.Roster || e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
+	if e.kind == entry.Roster || e.kind == entry.Assign || e.kind == entry.DayClose || e.kind < entry.Hold && e.extras.None() && len(r.terms.managed) == 0 {
 		return
 	}
 	x, id, pays := e.extras.Fields(), r.Closings.Name(e.stream, r.streams[e.stream].count), e.amount

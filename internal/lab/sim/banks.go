@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
-// bankClient is a bank that has some of an outpost's accounts. It follows their feed from one replica to the next, reads their trial balance, and opens more.
+// bankClient is a bank that has some of an outpost's accounts. It follows their feed from one replica to the next, reads their trial balance, opens more, and keeps the outpost's books.
 type bankClient struct {
 	*World
 	*check.Bank
@@ -26,6 +26,7 @@ type bankClient struct {
 	listing []byte
 	// freezing is the last freeze or unfreeze of one of its accounts.
 	freezing *Call
+	days     *check.Days
 }
 
 // AddBanks gives every outpost a bank.
@@ -33,7 +34,7 @@ func (w *World) AddBanks(restores bool) {
 	accounts, err := entry.ParseAccountRanges("1,5-8,1000-1999")
 	w.Must(err)
 	for home := range entry.Outpost(len(w.Outposts)) {
-		b := &bankClient{World: w, Bank: w.Checker.NewBank(home, accounts, 30), restores: restores}
+		b := &bankClient{World: w, Bank: w.Checker.NewBank(home, accounts, 30), restores: restores, days: w.Checker.NewDays(home)}
 		w.banks = append(w.banks, b)
 		w.Sim.After(ms, b.act)
 	}
@@ -45,7 +46,7 @@ func (b *bankClient) act() {
 		process := m.process
 		r.ReadAsync(func(l *ledger.Ledger, err error) {
 			if err == nil && m.process == process {
-				_ = r.Check(errors.Join(b.charter(r, l), b.follow(l, receipt), b.list(l))) // damage stops the replica, and the bank asks again
+				_ = r.Check(errors.Join(b.charter(r, l), b.follow(l, receipt), b.list(l), b.keepBooks(r, l))) // damage stops the replica, and the bank asks again
 			}
 		})
 	})
@@ -130,10 +131,11 @@ func (w *World) someBank(home entry.Outpost) entry.Bank {
 	return w.banks[home].shown.Bank
 }
 
-func (w *World) settleBanks(history entry.Packed) {
+func (w *World) settleBanks(history entry.Packed, summaries []check.Summary) {
 	for _, b := range w.banks {
 		b.caughtUp = 0
 		w.Await(time.Minute, "a bank's feed to catch up", func() bool { return b.caughtUp == w.total() && b.shown != nil })
 		b.Bank.Settle(history, b.shown.Net)
+		b.settleBooks(history, &summaries[b.Home])
 	}
 }

@@ -31,7 +31,9 @@ type clients struct {
 	// These count the answers that came after spending on an advice, and the reads that showed one.
 	spentAhead, readAhead int
 	banks                 []*bankClient
-	longTexts             bool
+	// booksClosed says that the banks close no more days, and keep their names.
+	booksClosed bool
+	longTexts   bool
 	// masked has the row that a holder has paid under a key, which a later request with other fields may replay.
 	masked  map[string]check.Fields
 	details *detailsLoad

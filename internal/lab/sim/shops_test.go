@@ -48,7 +48,7 @@ func TestRandomShopCovers(t *testing.T) {
 
 // unasked reports whether an outpost made an entry that no answer names.
 func unasked(e *entry.Entry) bool {
-	return e.Kind == entry.Roster || e.Memo == entry.LeavingMemo || e.Kind == entry.Release || e.Kind == entry.Choice || e.Kind == entry.Void && e.Memo == entry.ExpiryMemo || strings.HasPrefix(e.Memo, "From closed account")
+	return e.Kind.OfOutpost() || e.Memo == entry.LeavingMemo || e.Kind == entry.Void && e.Memo == entry.ExpiryMemo || strings.HasPrefix(e.Memo, "From closed account")
 }
 
 func (c *lossClients) shop(home entry.Outpost) {

@@ -84,6 +84,7 @@ func (w *World) Converge() {
 			return m.votes() && m.Own().FinalPosition >= w.total()
 		})
 	}
+	w.closeLastDays()
 }
 
 // export reads a replica's whole history. It may find damage, and is then tried again.
@@ -141,7 +142,6 @@ func (w *World) Finish() entry.Hash {
 	w.requireAlike()
 	w.settleDetails()
 	w.requireResumable(first)
-	w.settleBanks(first)
 	var histories []check.History
 	for home := range w.Outposts {
 		histories = append(histories, check.History{Outpost: entry.Outpost(home), Length: w.total(), Open: func(context.Context) (io.ReadCloser, error) {
@@ -151,6 +151,7 @@ func (w *World) Finish() entry.Hash {
 	w.Must(w.attempts.Settle())
 	summaries, err := w.Checker.Histories(context.Background(), histories)
 	w.Must(err)
+	w.settleBanks(first, summaries)
 	for _, m := range w.staying() {
 		if w.longTexts {
 			w.showSettings(m, &summaries[m.Home].Settings)

@@ -29,6 +29,7 @@ func (c *Clerk) writeLast() {
 		last.Owed = c.Owed()
 	}
 	if last.Owed == 0 || c.Streams.CommonFormat >= formats.V6 {
+		c.Own.Books.CloseLastDay()
 		c.write(last)
 	}
 }

@@ -59,8 +59,10 @@ func (f Format) LastKind() entry.Kind {
 		return entry.Unfreeze
 	case f < V5:
 		return entry.Cover
+	case f < V7:
+		return entry.Roster
 	}
-	return entry.Roster
+	return entry.DayClose
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.

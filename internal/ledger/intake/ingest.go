@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -36,6 +37,8 @@ type Result struct {
 	Changes  []entry.Entry
 	// Events are their entries that change the roster.
 	Events []roster.Event
+	// Assignments are their entries that give accounts to banks.
+	Assignments []positions.Assignment
 	// Detailed is by stream, or nil: the last entry that is now held and has details for this outpost, or 0.
 	Detailed  []entry.Number
 	Heard     []order.Heard
@@ -87,6 +90,9 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 				*in.Reserved.At(h.From()) += more
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)
+			} else if h.Kind() == entry.Assign {
+				a, _ := positions.AssignmentOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]) // the store has checked its memo
+				in.Assignments = append(in.Assignments, a)
 			} else if h.Kind() == entry.Roster {
 				if event, err := roster.EventOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]); err == nil {
 					in.Events = append(in.Events, event)

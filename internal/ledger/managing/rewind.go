@@ -21,7 +21,7 @@ func (m *Manager) Rewind(held *streamstore.View, stream entry.Outpost, kept entr
 	err := held.Scan(stream, entry.Range{First: kept + 1, Last: held.Count(stream)}, func(entries []entry.Entry) {
 		for i := range entries {
 			e := &entries[i]
-			if n++; e.Kind >= entry.Close && e.Kind != entry.Roster || e.Kind == entry.Freeze && stream == m.Home {
+			if n++; e.Kind >= entry.Close && e.Kind <= entry.Limit || e.Kind == entry.Freeze && stream == m.Home {
 				if s := (setting{e.From, e.Kind}); !listed[s] {
 					changed, listed[s] = append(changed, s), true
 				}

@@ -1,6 +1,7 @@
 package paying
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -29,6 +30,7 @@ type OwnStream struct {
 	Recovery *recovery.State
 	Releaser *dating.Releaser
 	Banks    *banking.State
+	Books    *Bookkeeper
 	Holds    *holding.Keeper
 	Manager  *managing.Manager
 	Details  *detailing.State
@@ -117,6 +119,10 @@ func (own *OwnStream) bookTerms(n entry.Number, e *entry.Entry) {
 		} else if own.Format.Get() >= formats.V6 { // format 5 passed over the memos that it had blanked
 			own.Unread = err
 		}
+	}
+	if e.Kind == entry.Assign || e.Kind == entry.DayClose {
+		own.Streams.CommonFormat = max(own.Streams.CommonFormat, formats.V7)
+		own.Unread = cmp.Or(own.Unread, own.Books.note(n, e))
 	}
 	own.Holds.Book(n, e)
 	own.Manager.Book(own.Streams.Home, n, e)

@@ -139,32 +139,36 @@ func (p past) finalCounts(b Bound) ([]entry.Number, error) {
 
 // Settlement sums the final payments of a period for each pair of outposts.
 func (qs *Queries) Settlement(period Period) (Settlement, error) {
-	p := qs.past(qs.current())
-	result := Settlement{FinalPosition: p.tip.Position}
-	after, err := p.finalCounts(period.before())
-	if err != nil {
-		return result, err
+	result, _, _, err := qs.past(qs.current()).settle(period)
+	return result, err
+}
+
+// settle also gives the cuts between which those payments lie.
+func (p past) settle(period Period) (result Settlement, after, upTo cut, err error) {
+	result.FinalPosition = p.tip.Position
+	if after, err = p.finalCounts(period.before()); err != nil {
+		return result, nil, nil, err
 	}
-	upTo := p.tip.Counts
+	upTo = p.tip.Counts
 	if last, ends := period.last(); ends {
 		if upTo, err = p.finalCounts(last); err == nil && last.Accepted == 0 {
 			result.Complete, err = p.final(last)
 		}
 		if err != nil {
-			return result, err
+			return result, nil, nil, err
 		}
 	}
 	var before entry.Position
 	for s := range entry.Outpost(p.view.Streams()) {
 		before += entry.Position(after[s])
 		if err := p.addStream(&result, s, entry.Range{First: after[s] + 1, Last: upTo[s]}); err != nil {
-			return result, err
+			return result, nil, nil, err
 		}
 	}
 	if result.Last == 0 {
 		result.First, result.Last = before+1, before
 	}
-	return result, nil
+	return result, lower(after, upTo), upTo, nil
 }
 
 // addStream adds the next stream's row to a settlement, from its final entries in a range.

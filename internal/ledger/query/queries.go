@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/banking"
+	"meridian.example/meridian/internal/ledger/booking"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
 	"meridian.example/meridian/internal/ledger/detailing"
@@ -20,6 +21,7 @@ import (
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/part"
+	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/streams"
 	"meridian.example/meridian/internal/ledger/tokens"
@@ -34,6 +36,7 @@ type Queries struct {
 	Tallies *Tallies
 	// References is the index of the log of details.
 	References *finding.Index
+	Positions  *positions.Cache
 	mu         *sync.RWMutex
 	format     *formats.Current
 	summary    *atomic.Pointer[Summary]
@@ -52,6 +55,7 @@ type Queries struct {
 	details  *detailing.State
 	holds    *holding.State
 	managed  *managing.State
+	days     *booking.State
 	caller   streamstore.Caller // or nil
 }
 
@@ -69,6 +73,7 @@ func New(
 		details: detailing.Part.In(parts),
 		holds:   holding.Part.In(parts),
 		managed: managing.Part.In(parts),
+		days:    booking.Part.In(parts),
 	}
 }
 
@@ -89,6 +94,7 @@ type moment struct {
 	archive  *history.Archive
 	backlog  *backlog.Sums
 	closings closing.Closings
+	days     booking.Days
 	// released says which dated payments to this outpost can be spent.
 	released entry.Reach
 	// calendar has the dated payments, if there are any, and reading is the outpost's clock.
@@ -122,7 +128,7 @@ func (qs *Queries) moment() moment {
 		m.released.Time, m.released.Last = m.reading, entry.AnyStamp
 	}
 	m.parallel, m.caller, m.format = qs.accounts.Parallel, qs.caller, qs.Format()
-	m.keyLog, m.drops = *qs.keyLog, qs.keys.Drops
+	m.keyLog, m.drops, m.days = *qs.keyLog, qs.keys.Drops, qs.days.At(m.home, m.closings)
 	m.details = qs.details.At(detailing.Names{Home: m.home, Closings: m.closings, Drops: m.drops, Retired: ss.Roster.Retired()})
 	if qs.caller != nil {
 		m.view = m.view.For(qs.caller)

@@ -223,7 +223,7 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		again, extras := request.For(&e), e.Extras
 		backing := request.Backing(&e)
 		var reason request.Reason
-		if e.Kind != entry.Cover && e.Kind != entry.Release && e.Kind != entry.Choice && e.Kind != entry.Roster {
+		if e.Kind != entry.Cover && !e.Kind.OfOutpost() {
 			reason = authorize(&backing)
 		}
 		if reason == request.InsufficientFunds && rc.Format.Get() >= formats.V4 { // it spent a credit that another outpost has lost

@@ -239,6 +239,7 @@ func (rc *Restorer) drop(s entry.Outpost, x *suffix) error {
 		rc.Roster.Stage = roster.Knocking
 	}
 	rc.Clearer.State.Cut(s, x.kept, x.choices)
+	rc.Own.Books.Cut(s, x.kept)
 	if s == rc.Home {
 		rc.Keys.Rewind(x.kept, count)
 		rc.Own.Banks.Dropped(x.cash)

@@ -27,6 +27,9 @@ type Options struct {
 	Currency string
 	// The period includes Since, and leaves out Until.
 	Since, Until, Created time.Time
+	// Day and CloseID are the number and the id of a day's close, if the statements are that day's. Until is then included too.
+	Day     uint64
+	CloseID string
 	// Final says that the period can't change.
 	Final bool
 	// DetailsPending says that some entry's details are still on their way.
@@ -105,6 +108,9 @@ func (w *Writer) beginStatement(a *api.Books_Account) error {
 	last, closing := w.Until.Add(-time.Nanosecond), "CLBD"
 	// Importers know a statement again by its id, so one that can no longer change keeps it.
 	name := fmt.Appendln(nil, w.Network, a.Account, dateTime(w.Since), dateTime(w.Until), a.OpeningMinor, a.ClosingMinor)
+	if w.Day != 0 {
+		last, name = w.Until, append(name, w.CloseID...)
+	}
 	if !w.Final {
 		closing = "XPCD"
 	}
@@ -115,11 +121,20 @@ func (w *Writer) beginStatement(a *api.Books_Account) error {
 	return cmp.Or(
 		w.tag(statementElement),
 		w.put("Id", hex.EncodeToString(id[:16])),
+		w.sequence(),
 		w.put("CreDtTm", dateTime(w.Created)),
 		w.put("FrToDt", period{dateTime(w.Since), dateTime(last)}),
 		w.put("Acct", ownAccount{accountID(a.Account), w.Currency, w.text(a.Name)}),
 		w.put("Bal", balance{"OPBD", w.signed(a.OpeningMinor), dateTime(w.Since)}),
 		w.put("Bal", balance{closing, w.signed(a.ClosingMinor), dateTime(last)}))
+}
+
+// sequence numbers a day's statement.
+func (w *Writer) sequence() error {
+	if w.Day == 0 {
+		return nil
+	}
+	return w.put("ElctrncSeqNb", w.Day)
 }
 
 func dateTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.999Z") }

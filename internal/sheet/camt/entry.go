@@ -22,11 +22,18 @@ func (w *Writer) entry(e *api.Entry, change int64) *reportEntry {
 	if e.RefundOf != "" {
 		r.Details.Return = &returned{w.text(e.ReturnReason), e.RefundOf}
 	}
-	if e.State == api.StateFinal {
+	if e.State == api.StateFinal || w.Day != 0 {
 		r.Status = "BOOK"
 	}
-	if len(e.Id) > maxID {
-		r.ID, r.Note = "", e.Id
+	// A late credit is booked on the day on which it came, whatever the payer's outpost has dated it.
+	if accepted := e.AcceptedAt.AsTime(); w.Day != 0 && (accepted.Before(w.Since) || accepted.After(w.Until)) {
+		r.Booked = dateTime(w.Until)
+	}
+	if e.Kind == api.KindInTransit { // both lines have the id of the close, and importers drop an entry whose reference they have seen
+		r.ID += "/" + sum.Side
+	}
+	if len(r.ID) > maxID {
+		r.ID, r.Note = "", r.ID
 	}
 	if e.LacksDetails() {
 		r.Note = strings.TrimSpace(r.Note + " details:" + e.Details)

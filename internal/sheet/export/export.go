@@ -40,6 +40,8 @@ const LateDetails = "late_details"
 func (r *Row) kind() string {
 	if r.State == TakenBack {
 		return TakenBack
+	} else if r.State == api.StateBooked {
+		return api.KindInTransit
 	}
 	return r.Kind.String()
 }

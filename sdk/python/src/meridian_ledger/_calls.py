@@ -110,6 +110,18 @@ class Calls(ABC):
         """GetSettlement sums the final payments between each pair of outposts."""
         return self._call("GetSettlement", "read", request, m.Settlement)
 
+    def get_bank_settlement(self, request: m.GetSettlementRequest) -> m.BankSettlement:
+        """GetBankSettlement sums the final payments between each pair of banks, and gives each bank's position."""
+        return self._call("GetBankSettlement", "read", request, m.BankSettlement)
+
+    def close_day(self, request: m.CloseDayRequest) -> m.Day:
+        """CloseDay books all the entries that this outpost holds. It needs no other outpost."""
+        return self._call("CloseDay", "write", request, m.Day)
+
+    def list_days(self, request: m.ListDaysRequest) -> m.DayList:
+        """ListDays lists the days that this outpost has closed."""
+        return self._call("ListDays", "read", request, m.DayList)
+
     def open_account(self, request: m.OpenAccountRequest) -> m.Answer:
         """OpenAccount opens an account at this outpost."""
         return self._call("OpenAccount", "write", request, m.Answer)

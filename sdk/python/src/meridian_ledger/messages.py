@@ -164,6 +164,43 @@ class Balance:
 
 
 @dataclass(kw_only=True, slots=True)
+class BankSettlement:
+    """BankSettlement sums the final entries of a period by bank. An entry counts for the banks that had its accounts at its place in the history.
+    "OUTPOST/other" stands for an outpost's accounts that are no bank's, and "OUTPOST/bank-N" for a bank that has not been named."""
+    banks: list[BankSettlementPosition] = field(default_factory=list)
+    """In order of name. A bank's token gets only its own."""
+    flows: list[SettlementFlow] = field(default_factory=list)
+    """Both directions of each pair that has paid anything. A bank's token gets only its own pairs."""
+    first_position: int = 0
+    """These are as in a Settlement."""
+    last_position: int = 0
+    final: bool = False
+    final_position: int = 0
+    coverage: Coverage | None = None
+
+
+@dataclass(kw_only=True, slots=True)
+class BankSettlementPosition:
+    """Position is one bank's figures, over all outposts. Closing is the sum of opening, funding, covered, moved and net."""
+    bank: str = ""
+    opening_minor: int = 0
+    """What its accounts held together at the period's start and end."""
+    closing_minor: int = 0
+    funding_minor: int = 0
+    """Deposits and opening balances, less withdrawals."""
+    covered_minor: int = 0
+    """What restores have brought in for credits that were spent and then lost."""
+    moved_minor: int = 0
+    """The balances of the accounts that it has gained, less those of the accounts that it has lost."""
+    paid_minor: str = ""
+    """Decimal sums of its payments to and from other banks. Net is received less paid, and all banks' nets add up to zero."""
+    received_minor: str = ""
+    net_minor: str = ""
+    accounts: list[str] = field(default_factory=list)
+    """Its accounts at the period's end, with one item for each outpost, such as "mars:30000-39999,50000-50999"."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Books:
     """Books is a page of the statements of all of a token's accounts. Every account comes before the first entry.
     An account's opening balance plus its entries, in their order, gives its running balance, and ends at its closing one."""
@@ -181,6 +218,8 @@ class Books:
     """How much of the reading is done, from 0 to 1."""
     details_pending: int = 0
     """As in a Statement."""
+    day: Day | None = None
+    """Set in the first page, if a day was asked for. The entries are then in order of acceptance time."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -189,6 +228,10 @@ class BooksAccount:
     name: str = ""
     opening_minor: int = 0
     closing_minor: int = 0
+    was_in_transit_minor: int = 0
+    """In a day's books, the part of each balance that the account had spent ahead of its entries. The statement then has two more lines:
+    it begins with a debit of the first sum, and ends with a credit of the second."""
+    in_transit_minor: int = 0
 
 
 @dataclass(kw_only=True, slots=True)
@@ -294,6 +337,13 @@ class CloseAccountRequest:
 
 
 @dataclass(kw_only=True, slots=True)
+class CloseDayRequest:
+    day: int = 0
+    """The day to close, which is one more than the last. ListDays gives it. A day that has been closed is only given again,
+    so a repeat of the call closes nothing."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Contact:
     """Contact is a period in which a link carries data. Its times are those of sending."""
     from_: str = ""
@@ -373,6 +423,40 @@ class DatedPayment:
 
 
 @dataclass(kw_only=True, slots=True)
+class Day:
+    """Day is one close of an outpost. It books all the entries that the outpost held then, less those of the day that it follows."""
+    day: int = 0
+    """From 1."""
+    id: str = ""
+    """The id of the close's entry. If a restore loses a close, its day is closed again under another id."""
+    closed_at: Timestamp | None = None
+    superseded: bool = False
+    """A restore has lost entries that it booked. It has no statements any more, and the next day that stands books the rest again."""
+    follows: int = 0
+    """The last day before it that is not superseded, whose balances it opens with, and when that was closed. Otherwise 0 and the genesis."""
+    opened_at: Timestamp | None = None
+    books: list[DayBooking] = field(default_factory=list)
+
+
+@dataclass(kw_only=True, slots=True)
+class DayBooking:
+    """Booking says how far the day books one outpost's entries."""
+    outpost: str = ""
+    last_id: str = ""
+    """The last of them."""
+    chain: str = ""
+    """The chained hash of that outpost's entries up to there, in hexadecimal."""
+
+
+@dataclass(kw_only=True, slots=True)
+class DayList:
+    days: list[Day] = field(default_factory=list)
+    """Newest first."""
+    next_day: int = 0
+    """The day that the outpost closes next."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Done:
     """Done says that an operator's change is committed."""
     vault: str = ""
@@ -402,6 +486,7 @@ class Entry:
     """"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
     A "choice" names no account, and its memo says when its outpost lets credits be spent.
     A "roster" names no account either, and its memo says which outpost joins or leaves.
+    Nor do an "assign", which gives accounts to a bank, and a "day_close".
     A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
     A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor."""
     from_: str = ""
@@ -567,6 +652,8 @@ class GetBooksRequest:
     """Accounts or entries in a page: 1,000 by default, and at most 10,000."""
     page: str = ""
     """The last page's next_page. It carries the period."""
+    day: int = 0
+    """In place of a period: a day that this outpost has closed. Give it with every page. It is "history_changed" if the day is superseded."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -669,6 +756,9 @@ class GetStatementRequest:
     """List only the dated payments and those from other outposts that the account can spend, the last to become spendable first. The rest is as for `incoming`."""
     unreleased: bool = False
     """Also list the dated payments to the account that wait for their release. The entries add up to the balance only with them."""
+    day: int = 0
+    """In place of a period: list what this day of the account's home has booked, dated payments too. It is "history_changed" if the day is superseded.
+    If the account had spent money ahead of its entries, the list begins with a line of the kind "in_transit" for that sum, and the next day's ends with its reversal."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -764,6 +854,9 @@ class IssueTokenRequest:
     former_senders: list[str] = field(default_factory=list)
     """Up to 128 operators' tokens with which this keyed request for a bank may have been sent before format 6, each as its id, a dot and its
     life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again."""
+    bank: str = ""
+    """The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
+    By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -894,6 +987,14 @@ class ListConjunctionsResponse:
     final_position: int = 0
     cut_off: list[str] = field(default_factory=list)
     """The outposts that reach the rest only through this one, and so are dark whenever it is."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ListDaysRequest:
+    up_to: int = 0
+    """List only the days up to this one."""
+    limit: int = 0
+    """30 by default, and at most 1,000."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1579,7 +1680,7 @@ class Settlement:
 
 @dataclass(kw_only=True, slots=True)
 class SettlementFlow:
-    """Flow is what the accounts of one outpost paid to those of another."""
+    """Flow is what the accounts of one outpost or bank paid to those of another."""
     from_: str = ""
     to: str = ""
     gross_minor: str = ""
@@ -1667,6 +1768,8 @@ class Statement:
     """The balances before and after the period's entries, pending ones included. Only the first page of a period has them,
     and not if GetBalance would answer "late_credit"."""
     closing_minor: int | None = None
+    day: Day | None = None
+    """Set if a day was asked for. Every page then has both balances."""
     unreleased_left_out: int = 0
     """How many entries this page has left out, since the request didn't ask for `unreleased`."""
     details_pending: int = 0
@@ -1751,6 +1854,8 @@ class Token:
     deposit_limit_minor: int | None = None
     net_deposits_minor: int | None = None
     """The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them."""
+    bank: str = ""
+    """The name of its bank, once the history has one."""
 
 
 @dataclass(kw_only=True, slots=True)

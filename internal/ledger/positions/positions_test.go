@@ -1,0 +1,199 @@
+package positions_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	. "meridian.example/meridian/internal/ledger/ledgertest"
+)
+
+var outposts = []string{"earth", "mars", "ceres"}
+
+func name(o *Outpost, bank entry.Bank, name string) error {
+	return o.Control(ledger.Control{NameBank: &ledger.BankName{Name: name, Accounts: bank.Accounts}})
+}
+
+// byHand goes through the history an entry at a time. place says whether a row lies before the period, in it or after it.
+func byHand(rows []ledger.Row, place func(*ledger.Row) int) map[string]entry.Amount {
+	figures, owners, balances := map[string]entry.Amount{}, map[entry.Account]string{}, map[entry.Account]entry.Amount{}
+	owner := func(id entry.Account) string {
+		if name, given := owners[id]; given {
+			return name
+		}
+		return entry.NoBank(outposts[id.Home()])
+	}
+	for i := range rows {
+		row := &rows[i]
+		add := func(bank, what string, amount entry.Amount) {
+			switch place(row) {
+			case -1:
+				figures[bank+" opening"] += amount
+			case 0:
+				figures[bank+" "+what] += amount
+			case 1:
+				return
+			}
+			figures[bank+" closing"] += amount
+		}
+		switch a, _ := entry.ParseAssignment(row.Memo); {
+		case row.Kind == entry.Assign:
+			for n := a.First; n <= a.Last; n++ {
+				id := Account(row.Outpost, n)
+				add(owner(id), "moved", -balances[id])
+				add(a.Bank, "moved", balances[id])
+				owners[id] = a.Bank
+			}
+		case row.From.None():
+			add(owner(row.To), "funding", row.Amount)
+		case row.To.None():
+			add(owner(row.From), "funding", -row.Amount)
+		case owner(row.From) != owner(row.To):
+			add(owner(row.From), "to "+owner(row.To), -row.Amount)
+			add(owner(row.To), "from "+owner(row.From), row.Amount)
+		}
+		balances[row.From] -= row.Amount
+		balances[row.To] += row.Amount
+	}
+	maps.DeleteFunc(figures, func(_ string, amount entry.Amount) bool { return amount == 0 })
+	return figures
+}
+
+func shown(o *Outpost, period ledger.Period) map[string]entry.Amount {
+	s, err := o.BankSettlement(period)
+	Must(o.T, err)
+	figures := map[string]entry.Amount{}
+	for _, b := range s.Banks {
+		figures[b.Bank+" opening"], figures[b.Bank+" closing"], figures[b.Bank+" funding"], figures[b.Bank+" moved"] = b.Opening, b.Closing, b.Funding, b.Moved
+		Want(o.T, b.Bank+"'s closing position", b.Closing, b.Opening+b.Funding+b.Covered+b.Moved+entry.Amount(b.Received.Lo-b.Paid.Lo))
+	}
+	for _, f := range s.Flows {
+		figures[f.From+" to "+f.To], figures[f.From+" from "+f.To] = -entry.Amount(f.Gross.Lo), entry.Amount(f.Back.Lo)
+	}
+	maps.DeleteFunc(figures, func(_ string, amount entry.Amount) bool { return amount == 0 })
+	return figures
+}
+
+func side(before, after bool) int {
+	if before {
+		return -1
+	} else if after {
+		return 1
+	}
+	return 0
+}
+
+func checkPeriods(o *Outpost, chance *rand.Rand) {
+	rows := o.Rows(ledger.Period{})
+	for range 12 {
+		ends := []int{chance.IntN(len(rows)), chance.IntN(len(rows))}
+		slices.Sort(ends)
+		first, last := &rows[ends[0]], &rows[ends[1]]
+		period := ledger.Period{Since: ledger.Bound{Position: first.Position}, Until: ledger.Bound{Position: last.Position}}
+		place := func(r *ledger.Row) int { return side(r.Position < first.Position, r.Position > last.Position) }
+		if chance.IntN(2) == 0 && first.AcceptedAt < last.AcceptedAt {
+			period = ledger.Period{Since: ledger.Bound{Accepted: first.AcceptedAt}, Until: ledger.Bound{Accepted: last.AcceptedAt}}
+			place = func(r *ledger.Row) int { return side(r.AcceptedAt < first.AcceptedAt, r.AcceptedAt >= last.AcceptedAt) }
+		}
+		if got, want := shown(o, period), byHand(rows, place); !maps.Equal(got, want) {
+			o.T.Fatalf("outpost %d, %+v:\n got %v\nwant %v", o.Self, period, got, want)
+		}
+	}
+}
+
+func TestAnyPeriodAddsUpWhileAccountsChangeHands(t *testing.T) {
+	for seed := range uint64(3) {
+		all, chance := NewFoundedOutposts(t), rand.New(rand.NewPCG(seed, 29))
+		Must(t, all[Mars].Control(ledger.Control{Lead: new(5 * time.Second)})) // so that dates cut across the order
+		for round := range 14 {
+			for _, o := range all {
+				o.Trade(chance, 1+chance.IntN(60))
+				if first := 1 + chance.IntN(6); chance.IntN(3) == 0 {
+					if bank := o.Charter(fmt.Sprint(first, "-", first+chance.IntN(4), ",", 8+chance.IntN(9))); chance.IntN(3) > 0 {
+						Must(t, name(o, bank, []string{"red", "blue"}[chance.IntN(2)]))
+					}
+				}
+				o.Trade(chance, 5)
+				o.Tick(2 * time.Second)
+			}
+			Converge(all)
+			if o := all[round%3]; round%4 == 3 {
+				o.UntilSnapshot()
+				o.Crash()
+			}
+			checkPeriods(all[round%3], chance)
+		}
+	}
+}
+
+func TestNoSumOutlastsTheAssignmentThatARestoreLoses(t *testing.T) {
+	all, chance := NewFoundedOutposts(t), rand.New(rand.NewPCG(3, 4))
+	earth, mars := all[Earth], all[Mars]
+	kept := mars.Count(Mars)
+	Must(t, name(mars, mars.Charter("1-3"), "red"))
+	for _, o := range all {
+		o.Tick(time.Second)
+	}
+	earth.Trade(chance, 200)
+	Converge(all)
+	Converge(all)
+	Want(t, "whether the bank was paid", shown(earth, ledger.Period{})["red from earth/other"] > 0, true)
+	earth.CutMars(kept, 7)
+	for _, o := range all {
+		o.Tick(time.Second)
+	}
+	earth.Hear(all[Ceres])
+	Must(t, earth.Hooks().Load(earth.Held(), entry.Position(earth.Count(Earth)+kept+earth.Count(Ceres))))
+	got, want := shown(earth, ledger.Period{}), byHand(earth.Rows(ledger.Period{}), func(*ledger.Row) int { return 0 })
+	if !maps.Equal(got, want) || got["mars/other from earth/other"] == 0 {
+		t.Fatalf("got %v\nwant %v", got, want)
+	}
+}
+
+func holdings(o *Outpost) string {
+	h := o.Holdings()
+	maps.DeleteFunc(h, func(_ string, accounts entry.AccountRanges) bool { return accounts.Empty() })
+	return fmt.Sprint(h)
+}
+
+func TestTheStreamFollowsEveryChangeOfTheBanks(t *testing.T) {
+	o := NewFoundedOutposts(t)[Mars]
+	Must(t, name(o, o.Charter("10-19"), "red"))
+	o.Charter("30-39")
+	Want(t, "two banks", holdings(o), "map[mars/bank-2:30-39 red:10-19]")
+	o.Charter("5-19,50-50")
+	Want(t, "one that has grown", holdings(o), "map[mars/bank-2:30-39 red:5-19,50-50]")
+	last := o.Charter("15-34")
+	Want(t, "one in place of both", holdings(o), "map[mars/bank-3:15-34 mars/other:5-14,35-39,50-50]")
+	for _, bad := range []string{"", "Red", "mars/other", "red has 1-2", "=1+1"} {
+		Want(t, "whether the name is refused: "+bad, name(o, last, bad) != nil, true)
+	}
+	Must(t, name(o, last, "blue"))
+	count := o.Count(Mars)
+	Must(t, name(o, last, "blue"))
+	o.Tick(time.Second)
+	Want(t, "the entries after a repeat", o.Count(Mars), count)
+}
+
+func TestOldBanksAreRecordedOnceEveryOutpostIsUpgraded(t *testing.T) {
+	o := NewOutpost(t, Mars)
+	o.Writes = ledger.Format6
+	bank := o.Charter("1-2")
+	o.Writes = ledger.Format7
+	o.Charter("4")
+	o.Step(ledger.Step{CommonFormat: ledger.Format6})
+	Want(t, "whether a name is refused", name(o, bank, "red") != nil, true)
+	Want(t, "the entries while an outpost is behind", o.Count(Mars), AccountsEach)
+	for range 2 {
+		o.Step(ledger.Step{CommonFormat: ledger.Format7})
+		Want(t, "the banks", holdings(o), "map[mars/bank-1:1-2 mars/bank-2:4-4]")
+		Want(t, "the entries", o.Count(Mars), AccountsEach+2)
+		o.UntilSnapshot()
+		o.Crash()
+	}
+}
