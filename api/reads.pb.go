@@ -36,6 +36,7 @@ type Entry struct {
 	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
 	// A "choice" names no account, and its memo says when its outpost lets credits be spent.
 	// A "roster" names no account either, and its memo says which outpost joins or leaves.
+	// Nor do an "assign", which gives accounts to a bank, and a "day_close".
 	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
 	// A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1239,7 +1240,10 @@ type GetStatementRequest struct {
 	// List only the dated payments and those from other outposts that the account can spend, the last to become spendable first. The rest is as for `incoming`.
 	Arrivals bool `protobuf:"varint,7,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// Also list the dated payments to the account that wait for their release. The entries add up to the balance only with them.
-	Unreleased    bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	Unreleased bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	// In place of a period: list what this day of the account's home has booked, dated payments too. It is "history_changed" if the day is superseded.
+	// If the account had spent money ahead of its entries, the list begins with a line of the kind "in_transit" for that sum, and the next day's ends with its reversal.
+	Day           uint64 `protobuf:"varint,30,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1334,13 @@ func (x *GetStatementRequest) GetUnreleased() bool {
 	return false
 }
 
+func (x *GetStatementRequest) GetDay() uint64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
 type Statement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pending and final entries, newest first: by acceptance time if either bound is one, and else by stamp.
@@ -1349,6 +1360,8 @@ type Statement struct {
 	// and not if GetBalance would answer "late_credit".
 	OpeningMinor *int64 `protobuf:"varint,30,opt,name=opening_minor,json=openingMinor,proto3,oneof" json:"opening_minor,omitempty"`
 	ClosingMinor *int64 `protobuf:"varint,31,opt,name=closing_minor,json=closingMinor,proto3,oneof" json:"closing_minor,omitempty"`
+	// Set if a day was asked for. Every page then has both balances.
+	Day *Day `protobuf:"bytes,32,opt,name=day,proto3" json:"day,omitempty"`
 	// How many entries this page has left out, since the request didn't ask for `unreleased`.
 	UnreleasedLeftOut uint32 `protobuf:"varint,20,opt,name=unreleased_left_out,json=unreleasedLeftOut,proto3" json:"unreleased_left_out,omitempty"`
 	// How many of this page's entries have details that are still pending.
@@ -1441,6 +1454,13 @@ func (x *Statement) GetClosingMinor() int64 {
 		return *x.ClosingMinor
 	}
 	return 0
+}
+
+func (x *Statement) GetDay() *Day {
+	if x != nil {
+		return x.Day
+	}
+	return nil
 }
 
 func (x *Statement) GetUnreleasedLeftOut() uint32 {
@@ -2469,7 +2489,7 @@ func (x *LookUpKeysResponse_Paid) GetEntry() *Entry {
 	return nil
 }
 
-// Flow is what the accounts of one outpost paid to those of another.
+// Flow is what the accounts of one outpost or bank paid to those of another.
 type Settlement_Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2543,7 +2563,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xeb\a\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/days.proto\x1a\x1ameridian/v1/payments.proto\"\xeb\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2694,7 +2714,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x10paid_today_minor\x18+ \x01(\x03R\x0epaidTodayMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
 	"\x0f_as_of_positionB\x10\n" +
-	"\x0e_per_day_minor\"\x85\x02\n" +
+	"\x0e_per_day_minor\"\x97\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
@@ -2705,7 +2725,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\barrivals\x18\a \x01(\bR\barrivals\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xeb\x03\n" +
+	"unreleased\x12\x10\n" +
+	"\x03day\x18\x1e \x01(\x04R\x03day\"\x8f\x04\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
@@ -2714,7 +2735,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\radvised_minor\x18\x05 \x01(\tR\fadvisedMinor\x12C\n" +
 	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12(\n" +
 	"\ropening_minor\x18\x1e \x01(\x03H\x00R\fopeningMinor\x88\x01\x01\x12(\n" +
-	"\rclosing_minor\x18\x1f \x01(\x03H\x01R\fclosingMinor\x88\x01\x01\x12.\n" +
+	"\rclosing_minor\x18\x1f \x01(\x03H\x01R\fclosingMinor\x88\x01\x01\x12\"\n" +
+	"\x03day\x18  \x01(\v2\x10.meridian.v1.DayR\x03day\x12.\n" +
 	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOut\x12'\n" +
 	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPendingB\x10\n" +
 	"\x0e_opening_minorB\x10\n" +
@@ -2829,7 +2851,8 @@ var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Settlement_Flow)(nil),             // 25: meridian.v1.Settlement.Flow
 	(*timestamppb.Timestamp)(nil),       // 26: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),         // 27: google.protobuf.Duration
-	(*Matches)(nil),                     // 28: meridian.v1.Matches
+	(*Day)(nil),                         // 28: meridian.v1.Day
+	(*Matches)(nil),                     // 29: meridian.v1.Matches
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
 	26, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
@@ -2862,28 +2885,29 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	0,  // 27: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
 	2,  // 28: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
 	26, // 29: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
-	1,  // 30: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	27, // 31: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 32: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	14, // 33: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
-	0,  // 34: meridian.v1.AccountFeedPage.late_details:type_name -> meridian.v1.Entry
-	1,  // 35: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 36: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 37: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 38: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 39: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 40: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 41: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 42: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 43: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 44: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	28, // 45: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 46: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 30: meridian.v1.Statement.day:type_name -> meridian.v1.Day
+	1,  // 31: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	27, // 32: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 33: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	14, // 34: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	0,  // 35: meridian.v1.AccountFeedPage.late_details:type_name -> meridian.v1.Entry
+	1,  // 36: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 37: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 38: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 39: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 40: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 41: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 42: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 43: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 44: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 45: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	29, // 46: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 47: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2891,6 +2915,7 @@ func file_meridian_v1_reads_proto_init() {
 	if File_meridian_v1_reads_proto != nil {
 		return
 	}
+	file_meridian_v1_days_proto_init()
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_msgTypes[0].OneofWrappers = []any{}
 	file_meridian_v1_reads_proto_msgTypes[1].OneofWrappers = []any{

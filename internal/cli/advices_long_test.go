@@ -63,8 +63,16 @@ func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 		t.Errorf("the statement doesn't add up: %s", statement)
 	}
 
+	closesDays := len(upgraded) == len(outpostNames)
+	if closesDays {
+		u.closeDayInTransit(1, `<Amt Ccy="XXX">200.00</Amt><CdtDbtInd>CRDT`, "in_transit,200.00,0.00,", `"opening_minor":"0","closing_minor":"0"`)
+	}
+
 	u.run("fault restore mars", 0, "")
 	u.run("payment --wait final --timeout 3m "+wages, 0, "is final")
+	if closesDays {
+		u.closeDayInTransit(2, `<Amt Ccy="XXX">200.00</Amt><CdtDbtInd>DBIT`, "in_transit,-200.00,,", `"opening_minor":"0","closing_minor":"5000"`)
+	}
 	u.awaitHealth(u.entries)
 	const settled = `"final_minor":"5000","available_minor":"5000","cleared_ahead_minor":"0",`
 	u.run("balance mars:1 --json", 0, settled)
@@ -73,4 +81,18 @@ func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 		t.Errorf("the wages are not listed once: %s", statement)
 	}
 	u.run("verify", 0, "")
+}
+
+// closeDayInTransit closes a day at Mars, and finds its line in transit in every form of statement.
+func (u *upgrade) closeDayInTransit(day int, camt, line, balances string) {
+	u.run("day close --at mars", 0, "")
+	u.entries += len(outpostNames)
+	for _, accounts := range []string{"mars:1", "--all-accounts --at mars"} {
+		statement := fmt.Sprint("statement ", accounts, " --day ", day)
+		u.run(statement+" --format camt053", 0, camt+"</CdtDbtInd><Sts><Cd>BOOK")
+		u.run(statement+" --json", 0, balances)
+		u.run(statement+" --format jsonl", 0, `"kind":"in_transit"`)
+		u.run(statement, 0, "in_transit")
+	}
+	u.run(fmt.Sprint("statement --all-accounts --at mars --format csv --by-account --day ", day), 0, line)
 }
