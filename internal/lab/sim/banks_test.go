@@ -27,7 +27,6 @@ func TestRandomBanksThroughRestores(t *testing.T) {
 }
 
 func TestMoneyThatIsSpentAheadOfItsEntriesIsInTransit(t *testing.T) {
-	t.Parallel()
 	w := CalmWorld(t)
 	w.Watch()
 	w.AddBanks(false)
