@@ -109,6 +109,9 @@ const (
 // The request had no effect, and can be sent again with its key.
 const ReasonPayeeInDoubt = "payee_in_doubt"
 
+// ReasonOneCopy means that only the outpost's own disks are known to have a payment, so it signs no receipt yet. Ask again later.
+const ReasonOneCopy = "one_copy"
+
 // PutOff reports whether a reason says that a request can't be decided yet, and has left its key unused.
 // A batch's row gets such a reason as "invalid", and a call of its own as "unavailable".
 func PutOff(reason string) bool { return reason == ReasonClockInDoubt || reason == ReasonPayeeInDoubt }

@@ -39,6 +39,7 @@
 //   - a replica serves without its cold files: replica/raftgroup/cold, replica/raftgroup/holders.go and ledger/told
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go
+//   - a receipt is signed, and checked: replica/notary, ledger/signers and the public api/receipt
 //   - an alarm is raised, and finality is estimated: replica/report and replica/outlook
 //   - a sick replica is found: replica/health
 //   - a lost datagram is repaired: link, link/erasure and link/kept. link/policy decides what a backlog sends

@@ -90,6 +90,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [joins-and-restores](joins-and-restores.md): Joins and leaves amid restores.
 - [bystanders](bystanders.md): A restore also asks the outposts that have no vote.
 - [rotating-keys](rotating-keys.md): An outpost changes its keys alone, even in the dark.
+- [signed-receipts](signed-receipts.md): Receipts are signed on request, with the keys that cards already certify.
 - [roots-and-moved-keys](roots-and-moved-keys.md): Each outpost has a root certificate, and a move ends with new keys.
 
 ## Payments and callers

@@ -28,6 +28,6 @@ mkdir "$work/python" "$work/typescript"
   cp test/client.test.js "$work/typescript"
   cd "$work/typescript"
   echo '{"type": "module"}' >package.json
-  npm install --no-audit --no-fund --prefer-offline "$work"/*.tgz
+  npm install --no-audit --no-fund --prefer-offline "$work"/*.tgz "jose@$(node -p "require('../sdk/typescript/package.json').devDependencies.jose")"
 )
 INSTALLED_SDKS=$work go test -count 1 ./sdk "$@"

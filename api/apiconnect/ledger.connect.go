@@ -80,6 +80,12 @@ const (
 	LedgerCloseDayProcedure = "/meridian.v1.Ledger/CloseDay"
 	// LedgerListDaysProcedure is the procedure name of the Ledger's ListDays RPC.
 	LedgerListDaysProcedure = "/meridian.v1.Ledger/ListDays"
+	// LedgerGetReceiptProcedure is the procedure name of the Ledger's GetReceipt RPC.
+	LedgerGetReceiptProcedure = "/meridian.v1.Ledger/GetReceipt"
+	// LedgerGetCheckpointProcedure is the procedure name of the Ledger's GetCheckpoint RPC.
+	LedgerGetCheckpointProcedure = "/meridian.v1.Ledger/GetCheckpoint"
+	// LedgerGetReceiptKeysProcedure is the procedure name of the Ledger's GetReceiptKeys RPC.
+	LedgerGetReceiptKeysProcedure = "/meridian.v1.Ledger/GetReceiptKeys"
 	// LedgerOpenAccountProcedure is the procedure name of the Ledger's OpenAccount RPC.
 	LedgerOpenAccountProcedure = "/meridian.v1.Ledger/OpenAccount"
 	// LedgerOpenAccountsProcedure is the procedure name of the Ledger's OpenAccounts RPC.
@@ -363,6 +369,30 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListDays"),
 			Procedure:        LedgerListDaysProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerGetReceiptSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetReceipt"),
+			Procedure:        LedgerGetReceiptProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerGetCheckpointSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetCheckpoint"),
+			Procedure:        LedgerGetCheckpointProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerGetReceiptKeysSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetReceiptKeys"),
+			Procedure:        LedgerGetReceiptKeysProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
@@ -688,6 +718,12 @@ type LedgerClient interface {
 	CloseDay(context.Context, *api.CloseDayRequest) (*api.Day, error)
 	// ListDays lists the days that this outpost has closed.
 	ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error)
+	// GetReceipt signs a receipt for a payment, which anyone can check with the network's public keys.
+	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.SignedReceipt, error)
+	// GetCheckpoint signs a recent position of the final history, with its hash. It shows no payment, so any token may ask.
+	GetCheckpoint(context.Context, *api.GetCheckpointRequest) (*api.SignedCheckpoint, error)
+	// GetReceiptKeys gives the public keys of every outpost, as far as this one has heard of them.
+	GetReceiptKeys(context.Context, *api.GetReceiptKeysRequest) (*api.ReceiptKeys, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
 	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
@@ -873,6 +909,12 @@ type LedgerHandler interface {
 	CloseDay(context.Context, *api.CloseDayRequest) (*api.Day, error)
 	// ListDays lists the days that this outpost has closed.
 	ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error)
+	// GetReceipt signs a receipt for a payment, which anyone can check with the network's public keys.
+	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.SignedReceipt, error)
+	// GetCheckpoint signs a recent position of the final history, with its hash. It shows no payment, so any token may ask.
+	GetCheckpoint(context.Context, *api.GetCheckpointRequest) (*api.SignedCheckpoint, error)
+	// GetReceiptKeys gives the public keys of every outpost, as far as this one has heard of them.
+	GetReceiptKeys(context.Context, *api.GetReceiptKeysRequest) (*api.ReceiptKeys, error)
 	// OpenAccount opens an account at this outpost.
 	OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error)
 	// OpenAccounts opens up to 10,000 accounts, with an answer for each.
@@ -983,6 +1025,9 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerGetBankSettlementSpec(), Handler: adapter.getBankSettlement},
 		connect.Method{Spec: ledgerCloseDaySpec(), Handler: adapter.closeDay},
 		connect.Method{Spec: ledgerListDaysSpec(), Handler: adapter.listDays},
+		connect.Method{Spec: ledgerGetReceiptSpec(), Handler: adapter.getReceipt},
+		connect.Method{Spec: ledgerGetCheckpointSpec(), Handler: adapter.getCheckpoint},
+		connect.Method{Spec: ledgerGetReceiptKeysSpec(), Handler: adapter.getReceiptKeys},
 		connect.Method{Spec: ledgerOpenAccountSpec(), Handler: adapter.openAccount},
 		connect.Method{Spec: ledgerOpenAccountsSpec(), Handler: adapter.openAccounts},
 		connect.Method{Spec: ledgerDepositSpec(), Handler: adapter.deposit},
@@ -1165,6 +1210,18 @@ func (UnimplementedLedgerHandler) CloseDay(context.Context, *api.CloseDayRequest
 
 func (UnimplementedLedgerHandler) ListDays(context.Context, *api.ListDaysRequest) (*api.DayList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListDays is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetReceipt(context.Context, *api.GetReceiptRequest) (*api.SignedReceipt, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetReceipt is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetCheckpoint(context.Context, *api.GetCheckpointRequest) (*api.SignedCheckpoint, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetCheckpoint is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetReceiptKeys(context.Context, *api.GetReceiptKeysRequest) (*api.ReceiptKeys, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetReceiptKeys is not implemented")
 }
 
 func (UnimplementedLedgerHandler) OpenAccount(context.Context, *api.OpenAccountRequest) (*api.Answer, error) {
@@ -1534,6 +1591,30 @@ func (c *ledgerClient) CloseDay(ctx context.Context, req *api.CloseDayRequest) (
 func (c *ledgerClient) ListDays(ctx context.Context, req *api.ListDaysRequest) (*api.DayList, error) {
 	var res api.DayList
 	if err := c.client.CallUnary(ctx, ledgerListDaysSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetReceipt(ctx context.Context, req *api.GetReceiptRequest) (*api.SignedReceipt, error) {
+	var res api.SignedReceipt
+	if err := c.client.CallUnary(ctx, ledgerGetReceiptSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetCheckpoint(ctx context.Context, req *api.GetCheckpointRequest) (*api.SignedCheckpoint, error) {
+	var res api.SignedCheckpoint
+	if err := c.client.CallUnary(ctx, ledgerGetCheckpointSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetReceiptKeys(ctx context.Context, req *api.GetReceiptKeysRequest) (*api.ReceiptKeys, error) {
+	var res api.ReceiptKeys
+	if err := c.client.CallUnary(ctx, ledgerGetReceiptKeysSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2151,6 +2232,42 @@ func (h ledgerHandler) listDays(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.ListDays(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getReceipt(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetReceiptRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetReceipt(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getCheckpoint(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetCheckpointRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCheckpoint(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getReceiptKeys(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetReceiptKeysRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetReceiptKeys(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ type commands struct {
 
 	Pay       payCommand       `cmd:"" group:"money" help:"Make a payment, or all those in a spreadsheet."`
 	Payment   paymentCommand   `cmd:"" group:"money" help:"Show how far a payment has come, or cancel its key."`
+	Receipt   receiptCommand   `cmd:"" group:"money" help:"Get a signed receipt for a payment, or check one."`
 	Hold      holdCommand      `cmd:"" group:"money" help:"Reserve money, and then pay or free it."`
 	Refund    refundCommand    `cmd:"" group:"money" help:"Pay back some or all of a payment."`
 	Return    returnCommand    `cmd:"" group:"money" help:"Send a credit back to its payer, as the payee's bank."`
@@ -75,7 +76,7 @@ type commands struct {
 	Outpost outpostCommand `cmd:"" group:"upkeep" help:"Add an outpost, retire one, or restore a destroyed one at another site."`
 	Keys    keysCommand    `cmd:"" group:"upkeep" help:"Change an outpost's keys, or give it an admin folder of its own."`
 	Clock   clockCommand   `cmd:"" group:"upkeep" help:"Clear a clock alarm."`
-	Version versionCommand `cmd:"" group:"upkeep" help:"Print this program's version."`
+	Version versionCommand `cmd:"" group:"upkeep" help:"Print this program's version, and the commit that it was built from."`
 
 	Keeper keeperCommand `cmd:"" hidden:""`
 }

@@ -53,6 +53,7 @@ For a sheet it prints tokens, file and key. That file is CSV with account, id, e
 
 	"refund":       "the fields of 'pay', with refund_of.",
 	"return":       "the fields of 'pay', with refund_of and return_reason.",
+	"receipt keys": "file, keys[] and silent[].",
 	"hold list":    "holds[] and count.",
 	"balance":      "final_minor, pending_in_minor and pending_out_minor. The account's home adds available_minor, held_minor, dated_in_minor, cleared_ahead_minor and frozen. --as-of adds period_final.",
 	"account list": "accounts[], count and total_minor.",
@@ -81,6 +82,7 @@ For a sheet it prints tokens, file and key. That file is CSV with account, id, e
 	"certs renew":      "expires_at and certificates[]. unchecked[] names the outposts that could not be asked about restores.",
 	"outpost list":     "sponsor and outposts[], each with outpost, membership, next_step and waiting_for[].",
 
-	"outpost add, outpost retire, outpost move": "outpost, membership, next_step, waiting_for[], and any folders[] that it wrote. A move adds restore and keys.",
-	"replica add, replica remove":               "replica, api, dir, network_file and done, which is false until a new replica has been started. An addition adds any old_data and to_compare[].",
+	"receipt get, receipt checkpoint, receipt verify": "jws, and its claims in receipt or checkpoint.",
+	"outpost add, outpost retire, outpost move":       "outpost, membership, next_step, waiting_for[], and any folders[] that it wrote. A move adds restore and keys.",
+	"replica add, replica remove":                     "replica, api, dir, network_file and done, which is false until a new replica has been started. An addition adds any old_data and to_compare[].",
 }

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	signed "meridian.example/meridian/api/receipt"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -20,8 +22,9 @@ import (
 )
 
 type verifyCommand struct {
-	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Their accounts, amounts, times and memos are compared too."`
-	Checkpoint *string `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
+	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, CSV with an id column, or signed receipts, one to a line. Their accounts, amounts, times and memos are compared too."`
+	Checkpoint *string `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have. Or a file with a signed checkpoint, or with a signed receipt of a final payment."`
+	Keys       string  `placeholder:"FILE" help:"What 'receipt keys' wrote, for checking signatures. By default the outposts are asked for their keys."`
 	Resume     *string `placeholder:"FILE" help:"Go on from where the last verify with this file ended, and save how far this one gets. The first makes the file."`
 	timeoutFlag
 }
@@ -41,20 +44,17 @@ Examples:
 
 func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	var a audit.Audit
+	keys := sync.OnceValues(func() (*signed.Keys, error) { return c.keys(ctx, env) })
 	if c.Checkpoint != nil {
-		digits, text, _ := strings.Cut(*c.Checkpoint, ":")
-		position, badPosition := strconv.ParseUint(digits, 10, 64)
-		hash, badHash := audit.ParseHash(text)
-		if badPosition != nil || badHash != nil {
-			return usagef("--checkpoint is a position, a colon and 64 hexadecimal digits, as an earlier verify printed it")
+		if a.Checkpoint, err = readCheckpoint(*c.Checkpoint, keys); err != nil {
+			return err
 		}
-		a.Checkpoint = &audit.Checkpoint{Position: entry.Position(position), Hash: hash}
 	}
 	if a.Network, err = env.Network(ctx); err != nil {
 		return err
 	}
 	if c.Receipts != nil {
-		if a.Receipts, err = readReceipts(*c.Receipts, a.Network); err != nil {
+		if a.Receipts, err = readReceipts(*c.Receipts, a.Network, keys); err != nil {
 			return err
 		}
 	}
@@ -104,6 +104,33 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	return &exitError{exitUnsettled, errors.New("the check is not finished: " + strings.Join(result.Unfinished, "; "))}
 }
 
+func (c *verifyCommand) keys(ctx context.Context, env *Env) (*signed.Keys, error) {
+	if c.Keys != "" {
+		return readKeys(c.Keys)
+	}
+	keys, _, err := askForKeys(ctx, env, "")
+	return keys, err
+}
+
+// readCheckpoint takes POSITION:HASH, a signed checkpoint, or the name of a file that has a signed one.
+func readCheckpoint(given string, keys audit.KeySource) (_ *audit.Checkpoint, err error) {
+	digits, text, _ := strings.Cut(given, ":")
+	position, badPosition := strconv.ParseUint(digits, 10, 64)
+	if hash, badHash := audit.ParseHash(text); badPosition == nil && badHash == nil {
+		return &audit.Checkpoint{Position: entry.Position(position), Hash: hash}, nil
+	}
+	if !audit.IsSigned(given) {
+		if given, err = readSmall(given); err != nil || !audit.IsSigned(given) {
+			return nil, usagef("--checkpoint is a position, a colon and 64 hexadecimal digits, as an earlier verify printed it, or a file that `meridian receipt checkpoint` wrote")
+		}
+	}
+	checkpoint, err := audit.SignedCheckpoint(given, keys)
+	if err != nil {
+		return nil, fmt.Errorf("the signed checkpoint is not verified: %w", err)
+	}
+	return checkpoint, nil
+}
+
 // runAudit starts again if a history has turned out to have outposts that the audit didn't know of, since their entries look like breaches.
 func runAudit(ctx context.Context, a audit.Audit) (*audit.Result, error) {
 	result, err := a.Run(ctx)
@@ -123,13 +150,13 @@ func runAudit(ctx context.Context, a audit.Audit) (*audit.Result, error) {
 }
 
 // readReceipts rejects a file with no receipts, since every history would pass that check.
-func readReceipts(path string, n *network.Network) (none audit.Receipts, _ error) {
+func readReceipts(path string, n *network.Network, keys audit.KeySource) (none audit.Receipts, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return none, err
 	}
 	defer file.Close()
-	receipts, err := audit.ReadReceipts(file, n)
+	receipts, err := audit.ReadReceipts(file, n, keys)
 	switch {
 	case err != nil:
 		return none, fmt.Errorf("%s: %w", path, err)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/roster"
 	"meridian.example/meridian/internal/ledger/shipping"
+	"meridian.example/meridian/internal/ledger/signers"
 	"meridian.example/meridian/internal/ledger/spendable"
 )
 
@@ -22,6 +23,7 @@ import (
 var parts = []part.Kind{
 	roster.Part,
 	cards.Part,
+	signers.Part,
 	banking.Part,
 	banking.KeysPart,
 	positions.Part,

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/roster"
+	"meridian.example/meridian/internal/ledger/signers"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/status"
 )
@@ -33,8 +34,9 @@ type announcer struct {
 	carrying interface {
 		tell(*status.Peer, *ledger.Summary)
 	}
-	links interface{ FollowNetwork() }
-	reads readChecker
+	notary interface{ News() signers.News }
+	links  interface{ FollowNetwork() }
+	reads  readChecker
 	// onFrozen is called for each summary in which finality waits for a closing.
 	onFrozen func()
 
@@ -150,6 +152,7 @@ func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 		own.Chains = append(own.Chains, chain)
 	}
 	a.carrying.tell(&own, s)
+	own.Signers = a.notary.News()
 	if !s.Roster.Changed() {
 		return own.Encode()
 	}

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/notary"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/report"
 )
@@ -44,6 +45,7 @@ type Replica struct {
 	space      *diskSpace
 	vault      *vaulting
 	keys       *keyKeeper
+	notary     *notary.Notary
 }
 
 // Group gives the Raft group, for delivering its messages and for upkeep.

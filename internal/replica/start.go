@@ -61,10 +61,10 @@ func Start(c Config) (*Replica, error) {
 	})
 	r.dismisser = &dismisser{place: here, state: state, keys: c.Keys, send: c.SendTo, control: r.controller}
 	registrar := &registrar{place: here, state: state, recalled: c.recalled(), links: links, reporter: r.reporter, control: r.controller}
-	r.carrying = newCarrying(&c, r)
+	r.carrying, r.notary = newCarrying(&c, r), newNotary(r)
 	r.announcer = &announcer{
 		place: here, state: state, now: now, shown: here.Network(),
-		reporter: r.reporter, closer: r.closer, registrar: registrar, carrying: r.carrying, links: links, reads: r, onFrozen: r.closer.wake,
+		reporter: r.reporter, closer: r.closer, registrar: registrar, carrying: r.carrying, notary: r.notary, links: links, reads: r, onFrozen: r.closer.wake,
 	}
 	auditor := newAuditor(&auditor{place: here, state: state, loop: chores, now: now, closer: r.closer, registrar: registrar, carrying: r.carrying, control: r.controller, reads: r})
 	backlogs := &backlogs{place: here, state: state, links: links, reads: r}
@@ -125,6 +125,7 @@ func Start(c Config) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
 		r.keys.keep(now(), r.gossip.All(), r.controller)
+		r.notary.Keep(r.ledger.Load())
 		registrar.attend()
 		days.attend()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())

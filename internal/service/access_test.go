@@ -113,6 +113,9 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"RenameAccount":     {operators, `{"key":"KEY","account":"earth-1:1","name":"Ada"}`},
 		"LimitAccount":      {operators, `{"key":"KEY","account":"earth-1:1","none":true}`},
 		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
+		"GetReceipt":        {everyone, `{"wait":"0s","id":"` + sale.Id + `"}`},
+		"GetCheckpoint":     {everyone, `{"wait":"0s"}`},
+		"GetReceiptKeys":    {everyone, `{}`},
 		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
 		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
 		"FindReference":     {readers, `{"account":"earth-1:1","text":"inv-1"}`},
@@ -166,6 +169,8 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 	}
 	// These are sent empty, since they would change the network under the other calls.
 	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed, "ExcuseOutpost": api.ReasonMalformed}
+	// This outpost has no vault and hears no other. TestWhoGetsAReceipt has the rest.
+	onceAllowed["GetReceipt"], onceAllowed["GetCheckpoint"] = api.ReasonOneCopy, api.ReasonOneCopy
 	// A read makes sure that the replica has applied the revocation.
 	rig.Must(n.Client(0, 1, client.Config{Pinned: true}).GetHash(rig.Context(t), &api.GetHashRequest{}))(t)
 	c := grpcClient(t, n.Address(0, 1))

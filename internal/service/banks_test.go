@@ -95,7 +95,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 		"forward_to": `"earth-1:40000"`, "RenameAccountRequest.name": `"Mine"`, "per_day_minor": "5",
 		"id": quoted(paid.Id), "payment": "{}", "payments": "{}", "keys": "{}", "like": "{}",
 		"ReturnPaymentRequest.reason":  `"AC06"`,
-		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "",
+		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "", "GetCheckpointRequest.wait": `"0s"`,
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),
 		"IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",
 	}
@@ -110,7 +110,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 			vague[name] = value
 		}
 	}
-	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens", "ListAccounts", "GetBooks", "GetBankSettlement", "ListDays"}
+	aboutNoAccount := []protoreflect.Name{"GetStatus", "Locate", "ListConjunctions", "GetCredit", "FindPayments", "ListTokens", "ListAccounts", "GetBooks", "GetBankSettlement", "ListDays", "GetReceiptKeys"}
 
 	c, methods := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
@@ -120,6 +120,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 			case reason == api.ReasonForbidden, reason == api.ReasonNotFound && strings.Contains(body, paid.Id):
 			case strings.Contains(answer, private), strings.Contains(answer, account), strings.Contains(answer, owner.Token.Id):
 				t.Errorf("%s %s shows the other bank's business: %s", method.Name(), body, answer)
+			case method.Name() == "GetCheckpoint" && reason == api.ReasonOneCopy: // it is about no account, and this outpost is alone
 			case reason == "" && (strings.Contains(answer, quoted(api.ReasonForbidden)) || strings.Contains(body, "all_accounts") || slices.Contains(aboutNoAccount, method.Name())):
 			default:
 				t.Errorf("%s %s was not forbidden: %q, %s", method.Name(), body, reason, answer)

@@ -42,6 +42,7 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 	small := map[protoreflect.Name]bool{"GetStatus": true, "Locate": true, "ListConjunctions": true, "GetCredit": true, "GetRoster": true, "PreviewContacts": true} // the last is charged by its request
 	bodies := map[protoreflect.Name]string{
 		"GetPayment":    `{"id":"earth-1-1"}`,
+		"GetReceipt":    `{"id":"earth-1-1"}`,
 		"FindPayments":  `{"outpost":"earth-1","within":"60s"}`,
 		"FindReference": `{"account":"earth-1:1","text":"inv-1"}`,
 		"GetBalance":    `{"account":"earth-1:1","as_of":{"position":"1"}}`,

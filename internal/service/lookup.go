@@ -65,7 +65,7 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	case !visible && in.Key != "":
 		return nil, s.keyNotFound(ctx)
 	case !visible:
-		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home))
+		return nil, s.paymentNotFound()
 	case s.hides(callerOf(ctx), in, &found.Row):
 		return nil, s.notReleased(&found.Row)
 	case found.Refusal != 0:
@@ -74,6 +74,10 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	out := s.describe(found)
 	s.addSequels(&found.Row, later, out)
 	return out, nil
+}
+
+func (s *local) paymentNotFound() error {
+	return rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net().Name(s.home))
 }
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.

@@ -39,6 +39,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/node"
+	"meridian.example/meridian/internal/replica/notary"
 	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/admission"
@@ -82,6 +83,7 @@ type Node interface {
 	LackingContacts(contacts.Version) []entry.Outpost
 	Status() *api.Status
 	Summary() *ledger.Summary
+	Notary() *notary.Notary
 }
 
 var _ Node = (*node.Node)(nil)
@@ -133,6 +135,7 @@ type handlers struct {
 	*controls
 	*dayCalls
 	*statusCalls
+	*receiptCalls
 }
 
 // service is the parts that stand between a request and its handler.
@@ -212,6 +215,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		&controls{here, s.reading, s.writing, s.audits, r},
 		&dayCalls{here, s.reading, s.writing, words},
 		&statusCalls{here, s.peers, s.shares},
+		&receiptCalls{here, s.reading},
 	}
 	return s, nil
 }

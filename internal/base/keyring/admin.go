@@ -6,6 +6,7 @@ import (
 	"crypto/elliptic"
 	"encoding/json"
 	"errors"
+	"maps"
 )
 
 // Admin makes the generations of one outpost. It belongs on no replica's machine.
@@ -33,7 +34,7 @@ type Grant struct {
 	Secrets []Secret `toml:"secrets,omitempty" json:",omitempty"`
 	// InUse is the card to announce, and so the generation to sign with. A later generation is only accepted.
 	InUse Card `toml:"in_use"`
-	// Founders has, by name, the other outposts that this one knew when its admin key was made.
+	// Founders has, by name, the other outposts that this one knew when its admin key was made. After a rotation it has this one too.
 	Founders map[string]Founder `toml:"founders,omitempty" json:",omitempty"`
 }
 
@@ -83,6 +84,10 @@ func (a *Admin) Card(g, oldest Generation) Card {
 // Grant gives a replica the generations up to the newest card's.
 func (a *Admin) Grant(newest, inUse Card) *Grant {
 	grant := &Grant{Card: newest, InUse: inUse, Founders: a.Founders}
+	if newest.Generation > 0 { // receipts of generation 0 outlast its card's place in InUse
+		grant.Founders = map[string]Founder{a.Outpost: {Card: a.Card(0, 0)}}
+		maps.Copy(grant.Founders, a.Founders)
+	}
 	for before := range newest.Generation {
 		grant.Secrets = append(grant.Secrets, a.secret(before+1))
 	}

@@ -79,8 +79,8 @@ func (c Card) signed(network, outpost string) []byte {
 	return encode(fmt.Appendf(nil, "meridian card %q %q ", network, outpost), c)
 }
 
-// genuine reports whether the admin key that the card names has signed it for this outpost.
-func (c Card) genuine(network, outpost string) bool {
+// Genuine reports whether the admin key that the card names has signed it for this outpost.
+func (c Card) Genuine(network, outpost string) bool {
 	return c.Oldest <= c.Generation && ed25519.Verify(c.Admin[:], c.signed(network, outpost), c.Signature[:])
 }
 

@@ -78,7 +78,7 @@ func (r *Ring) Check(g *Grant) error {
 }
 
 func (d *draft) check(g *Grant) error {
-	if len(g.Secrets) != int(g.Card.Generation) || !g.Card.genuine(d.Network, d.Outpost) {
+	if len(g.Secrets) != int(g.Card.Generation) || !g.Card.Genuine(d.Network, d.Outpost) {
 		return fmt.Errorf("the keys are damaged, or are not for %s in this network", d.Outpost)
 	}
 	with := d.Secrets
@@ -152,7 +152,7 @@ func (d *draft) admit(name string, c Card, vouched bool) {
 	if anchor, known := d.anchor(name); known {
 		vouched = anchor.Admin == c.Admin
 	}
-	if p := d.known[name]; vouched && p.lacks(c) && c.genuine(d.Network, name) {
+	if p := d.known[name]; vouched && p.lacks(c) && c.Genuine(d.Network, name) {
 		if p = p.with(c); name == d.Outpost { // its own secrets stand for its earlier cards
 			p.Cards = p.Cards[len(p.Cards)-1:]
 		}

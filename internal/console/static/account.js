@@ -3,6 +3,7 @@
 import { html, note, refresh, show } from "./dom.js";
 import { asItStands, change, details, forPayee, money, orLater, title } from "./entry.js";
 import { explain } from "./problems.js";
+import { offerReceipt } from "./receipt.js";
 import { idIn, search } from "./search.js";
 import { date } from "./words.js";
 
@@ -104,7 +105,7 @@ export class Account {
     const view = this.#view;
     if (view !== this.#read.view || outdated(this.#read, balance)) this.#read = { view, shown: await this.#list(view), ...readAt(balance) };
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id, unreleased: true }).then(
-      (found) => [details(found, this.#session.lastStatus, this.#style.named, balance), this.#style.offer?.(found, balance)],
+      (found) => [details(found, this.#session.lastStatus, this.#style.named, balance), this.#style.offer?.(found, balance), offerReceipt(this.#session, found.entry)],
       (failure) => note("bad", "No details.", explain(failure)));
     const { shown } = this.#read, entries = shown.entries.map((e) => asItStands(e, balance, this.#session.lastStatus));
     const unlisted = id && !entries.some((e) => e.id === id) && html("div", { class: "details unlisted being-read", "data-key": id },

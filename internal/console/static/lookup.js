@@ -5,6 +5,7 @@ import { byId, facts, foreign, html, note, refresh, show, tag } from "./dom.js";
 import { details, link, money } from "./entry.js";
 import { poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
+import { offerReceipt } from "./receipt.js";
 import { count, parseAccount } from "./words.js";
 
 const stateTag = ({ state }) => tag(state === "final" ? "good" : "warn", state);
@@ -83,6 +84,7 @@ export class Lookup {
       refresh(place, found.outcome === "refused" ? note("bad", "Refused.", `${explain(found)} No money moved.`) : [
         html("h3", {}, `${entry.kind} ${entry.id} `, stateTag(found)),
         details(found, this.#session.lastStatus, link),
+        offerReceipt(this.#session, entry),
       ]);
     };
   }

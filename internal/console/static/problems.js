@@ -19,6 +19,7 @@ const REASONS = {
   unknown: "The outpost was interrupted before it could answer.",
   internal: "The outpost had a fault, which its operators can look up.",
   lost: "It was lost when its outpost was restored after a disaster.",
+  one_copy: "The payment is saved, but a receipt is signed only once another site has a second copy of it. Try again later.",
   bad_token: "That token is not for this outpost, or part of it is missing.",
   link_used: "That link has been used, and works only once. Ask an operator for a new one.",
   token_expired: "The token has expired. Ask an operator for a new one.",

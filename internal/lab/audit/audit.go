@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -84,6 +85,9 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	if a.Checkpoint != nil {
 		checker.SawHash("the checkpoint", a.Checkpoint.Position, a.Checkpoint.Hash)
 	}
+	for _, c := range a.Receipts.Checkpoints {
+		checker.SawHash("a signed receipt", c.Position, c.Hash)
+	}
 	resumed, err := a.Saved.resume(checker)
 	if err != nil {
 		return nil, err
@@ -140,6 +144,10 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 			result.CheckpointCompared = a.Checkpoint.String()
 		}
 		reachCheckpoint(checker, resumed, "the last audit's checkpoint", longest.Length, result)
+		if signed := a.Receipts.Checkpoints; signed != nil {
+			last := slices.MaxFunc(signed, func(a, b Checkpoint) int { return cmp.Compare(a.Position, b.Position) })
+			reachCheckpoint(checker, &last, "a signed receipt", longest.Length, result)
+		}
 		result.ReceiptsFinal, result.Covers = longest.Receipts, longest.Covers
 		a.lookUpPending(ctx, checker, receipts, longest, result)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/receipt"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -37,7 +38,7 @@ func TestAudit(t *testing.T) {
 	run := func(receipts string, checkpoint *Checkpoint) *Result {
 		t.Helper()
 		a := Audit{Network: l.Network, Clients: []*client.Client{c, nil}, Checkpoint: checkpoint}
-		if a.Receipts, err = ReadReceipts(strings.NewReader(receipts), l.Network); err != nil {
+		if a.Receipts, err = ReadReceipts(strings.NewReader(receipts), l.Network, nil); err != nil {
 			t.Fatal(err)
 		}
 		result, err := a.Run(t.Context())
@@ -114,7 +115,7 @@ func TestOnlyAcceptedPaymentsAreReceipts(t *testing.T) {
 		"the same in UTF-16": utf16,
 		"a statement":        "id,kind,from,to,amount_minor\nmars-2,freeze,mars:6,,0\nmars-3,payment,mars:6,mars:7,100\n",
 	} {
-		got, err := ReadReceipts(strings.NewReader(text), network.Reference())
+		got, err := ReadReceipts(strings.NewReader(text), network.Reference(), nil)
 		if err != nil || len(got.Payments) != 1 || got.Payments[0].ID.Number != 3 || got.Payments[0].Amount != 100 {
 			t.Errorf("%s gave %+v, %v", name, got, err)
 		}
@@ -128,7 +129,7 @@ func TestBadReceiptsNameTheirPlace(t *testing.T) {
 		`{"id":"mars-1"} {"outcome":"accepted"}`: "object 2",
 		`{"id":"mars-1","amount_minor":"12.50"}`: "minor units",
 	} {
-		if _, err := ReadReceipts(strings.NewReader(text), network.Reference()); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadReceipts(strings.NewReader(text), network.Reference(), nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
 		}
 	}
@@ -139,7 +140,7 @@ func FuzzReadReceipts(f *testing.F) {
 	f.Add([]byte(`{"id":"mars-1","amount_minor":5}`))
 	n := network.Reference()
 	f.Fuzz(func(t *testing.T, text []byte) {
-		receipts, _ := ReadReceipts(bytes.NewReader(text), n)
+		receipts, _ := ReadReceipts(bytes.NewReader(text), n, func() (*receipt.Keys, error) { return new(receipt.Keys), nil })
 		for _, r := range receipts.Payments {
 			if r.ID.Number == 0 || r.ID.Stream >= entry.Outpost(len(n.Outposts)) || r.Amount < 0 {
 				t.Errorf("read %+v", r)

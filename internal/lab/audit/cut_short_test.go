@@ -39,7 +39,7 @@ func TestAnAuditThatIsCutShortVerifiesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	a := Audit{Network: l.Network, Clients: []*client.Client{c, nil}}
-	if a.Receipts, err = ReadReceipts(strings.NewReader("id,amount_minor\n"+answer.Id+",100\n"+answer.Id+",900\n"), l.Network); err != nil {
+	if a.Receipts, err = ReadReceipts(strings.NewReader("id,amount_minor\n"+answer.Id+",100\n"+answer.Id+",900\n"), l.Network, nil); err != nil {
 		t.Fatal(err)
 	}
 	for limit := 1; ; limit++ {

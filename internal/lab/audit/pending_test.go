@@ -61,7 +61,7 @@ func TestPendingReceiptsAreLookedUpSideBySide(t *testing.T) {
 		text += answer.Id + ",1\n"
 	}
 	a := Audit{Network: l.Network, Clients: []*client.Client{c, nil}}
-	if a.Receipts, err = ReadReceipts(strings.NewReader(text), l.Network); err != nil {
+	if a.Receipts, err = ReadReceipts(strings.NewReader(text), l.Network, nil); err != nil {
 		t.Fatal(err)
 	}
 	if result, err := a.Run(t.Context()); err != nil || result.ReceiptsPending != receipts {

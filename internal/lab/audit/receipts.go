@@ -22,6 +22,8 @@ import (
 // Receipts is what a file of receipts has.
 type Receipts struct {
 	Payments []Receipt
+	// Checkpoints are those in signed receipts of final payments.
+	Checkpoints []Checkpoint
 	// LeftOut counts the rows that are not of accepted payments.
 	LeftOut int
 }
@@ -66,12 +68,15 @@ func (t receiptText) paid() (bool, error) {
 	return outcome == api.OutcomeAccepted && kind == payment, nil
 }
 
-// ReadReceipts reads JSON objects, as `pay --json` prints them, or CSV with a
-// header row. What is not an accepted payment is left out.
-func ReadReceipts(source io.Reader, n *network.Network) (all Receipts, _ error) {
+// ReadReceipts reads JSON objects, as `pay --json` prints them, CSV with a
+// header row, or signed receipts. What is not an accepted payment is left out.
+func ReadReceipts(source io.Reader, n *network.Network, keys KeySource) (all Receipts, _ error) {
 	buffered := bufio.NewReader(words.NewTextReader(source))
 	next, what := csvReceipts(buffered), "row"
 	start, _ := buffered.Peek(64)
+	if IsSigned(string(start)) {
+		return readSigned(buffered, n, keys)
+	}
 	isCSV := !bytes.HasPrefix(bytes.TrimSpace(start), []byte("{"))
 	if !isCSV {
 		next, what = jsonReceipts(buffered), "object"

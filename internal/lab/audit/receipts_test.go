@@ -25,7 +25,7 @@ func TestNoAlteredCellTakesAReceiptOutOfTheCheck(t *testing.T) {
 		"number,status,id,note,note\n1041,shipped,mars-1,,":            "1 and 0",
 		`{"id":"mars-1","outpost":"mars","number":1,"amount_minor":5}`: "1 and 0",
 	} {
-		all, err := ReadReceipts(strings.NewReader(text), network.Reference())
+		all, err := ReadReceipts(strings.NewReader(text), network.Reference(), nil)
 		if got := fmt.Sprint(len(all.Payments), " and ", all.LeftOut, ": ", err); !strings.Contains(got, want) {
 			t.Errorf("%q: got %s, want %s", text, got, want)
 		}
@@ -34,10 +34,10 @@ func TestNoAlteredCellTakesAReceiptOutOfTheCheck(t *testing.T) {
 
 func TestAFeedMayGainAColumnWhenItResumes(t *testing.T) {
 	const feed = "id,amount_minor\nmars-1,5\nid,amount_minor,date_in_doubt\nmars-2,6,true\nid,amount_minor,date_in_doubt\nmars-3,7,\n"
-	if got, err := ReadReceipts(strings.NewReader(feed), network.Reference()); err != nil || len(got.Payments) != 3 || got.Payments[2].Amount != 7 {
+	if got, err := ReadReceipts(strings.NewReader(feed), network.Reference(), nil); err != nil || len(got.Payments) != 3 || got.Payments[2].Amount != 7 {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if got, err := ReadReceipts(strings.NewReader(feed+"mars-4,8\n"), network.Reference()); err == nil {
+	if got, err := ReadReceipts(strings.NewReader(feed+"mars-4,8\n"), network.Reference(), nil); err == nil {
 		t.Errorf("with a row that is cut short, got %+v", got)
 	}
 }
@@ -47,7 +47,7 @@ func TestAHeaderThatWasCutShortCostsNoReceipt(t *testing.T) {
 	for before, want := range map[string]int{"": 1, "id,amount_minor\nmars-1,5\n": 2, header + "mars-1,5,\n": 2} {
 		for end := range len(header) {
 			feed := before + header[:end] + "\n" + header[:end/2] + "\n" + header + "mars-2,6,\n"
-			if got, err := ReadReceipts(strings.NewReader(feed), network.Reference()); err != nil || len(got.Payments) != want || got.Payments[want-1].Amount != 6 {
+			if got, err := ReadReceipts(strings.NewReader(feed), network.Reference(), nil); err != nil || len(got.Payments) != want || got.Payments[want-1].Amount != 6 {
 				t.Errorf("%q: got %+v, %v", feed, got, err)
 			}
 		}

@@ -36,7 +36,7 @@ func TestAnAuditGoesOnFromItsFileOnlyWithTheSameHistory(t *testing.T) {
 		}
 		return l, pay, func(saved *Saved, receipts string) *Result {
 			a := Audit{Network: l.Network, Clients: []*client.Client{c}, Saved: saved}
-			a.Receipts, _ = ReadReceipts(strings.NewReader(receipts), l.Network)
+			a.Receipts, _ = ReadReceipts(strings.NewReader(receipts), l.Network, nil)
 			result, err := a.Run(t.Context())
 			if err != nil {
 				t.Fatal(err)

@@ -54,6 +54,7 @@ const (
 	RuleDetails      Rule = "details"         // a payee sees exactly the payer's details, or is told that they are pending or lost; they arrive in the end, are lost only with their key, and reach no third outpost
 	RulePosition     Rule = "position"        // each bank's flows and position are what the history adds up to, and the nets add up to zero
 	RuleDay          Rule = "day"             // days are numbered in order, book every entry once, never change, and open as the last one closed
+	RuleReceipt      Rule = "receipt"         // what an outpost has signed outlasts the loss of any one outpost's disks
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

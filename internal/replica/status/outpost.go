@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/signers"
 )
 
 // Outpost is the newest status that an outpost has announced on its links.
@@ -57,6 +58,8 @@ type Outpost struct {
 	CertsExpire time.Time
 	// Currency is empty until the outpost has one, and every outpost reads format 7.
 	Currency network.Currency
+	// Signers is zero until some outpost has changed its keys or joined, and every outpost reads format 7.
+	Signers signers.News
 	// ReadsFormat is the newest link format that all its replicas are known to read.
 	ReadsFormat byte
 	// VaultLag is the wall age of the oldest command that its vault lacks, or nil if it ships to none. It doesn't cross links.

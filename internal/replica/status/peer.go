@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/signers"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -22,6 +23,8 @@ const (
 	withCurrency, currencyLetters = 0x40, 3
 	// withChains is added if Asked and Vouched follow that.
 	withChains = 0x20
+	// withSigners is added if Signers follows those.
+	withSigners = 0x10
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -58,6 +61,9 @@ func (o *Peer) Encode() []byte {
 	buf, chains := append([]byte{statusVersion}, o.Currency...), len(o.Asked)+len(o.Vouched) > 0
 	if chains {
 		buf = AppendChains(AppendChains(buf, o.Asked), o.Vouched)
+	}
+	if o.Signers.Sum != 0 {
+		buf = o.Signers.Append(buf)
 	}
 	buf = wire.Int(buf, o.Clock)
 	since := func(t entry.Time) { buf = wire.Int(buf, o.Clock.Sub(t)) }
@@ -113,6 +119,9 @@ func (o *Peer) Encode() []byte {
 	if chains {
 		buf[0] |= withChains
 	}
+	if o.Signers.Sum != 0 {
+		buf[0] |= withSigners
+	}
 	return buf
 }
 
@@ -150,10 +159,14 @@ func DecodePeer(data []byte, outposts int) (Peer, error) {
 	if version&withChains != 0 {
 		version, asked, vouched = version&^withChains, ReadChains(&r), ReadChains(&r)
 	}
+	var news signers.News
+	if version&withSigners != 0 {
+		version, news = version&^withSigners, signers.ReadNews(&r)
+	}
 	if err := disk.CheckVersion("an outpost's status", version, arrivedStatusVersion); err != nil && (version < statusVersion || version > arrivedStatusVersion) {
 		return Peer{}, err
 	}
-	o := Peer{Outpost: Outpost{Heard: true, Currency: currency, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts), Asked: asked, Vouched: vouched}
+	o := Peer{Outpost: Outpost{Heard: true, Currency: currency, Signers: news, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, Chains: make([]ChainPrefix, outposts), Asked: asked, Vouched: vouched}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))

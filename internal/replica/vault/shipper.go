@@ -303,8 +303,8 @@ func (s *shipper) rewind(index uint64) {
 // Lead tells the Keeper that its replica has become the leader.
 func (k *Keeper) Lead() { k.shipper.hurry() }
 
-// has reports whether a restore from the vault would have the command at an index.
-func (k *Keeper) has(index uint64) bool {
+// Has reports whether a restore from the vault would have the command at an index.
+func (k *Keeper) Has(index uint64) bool {
 	v := k.Replica.View()
 	p := progress{v.State.From, v.State.Confirmed}
 	if own := k.shipper.progress.Load(); own != nil && v.Leading {
@@ -322,7 +322,7 @@ func (k *Keeper) Await(index uint64, limit time.Duration, done func(stored bool)
 	end := k.Runtime.Now() + limit
 	var look func()
 	look = func() {
-		if stored := k.has(index); stored || k.Runtime.Now() >= end {
+		if stored := k.Has(index); stored || k.Runtime.Now() >= end {
 			done(stored)
 		} else {
 			k.Timers.After(soon/2, look)

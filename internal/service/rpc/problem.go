@@ -45,6 +45,7 @@ var codes = map[string]connect.Code{
 	api.ReasonKeyReused:    connect.CodeAlreadyExists,
 	api.ReasonNotFound:     connect.CodeNotFound,
 	api.ReasonLateCredit:   connect.CodeFailedPrecondition,
+	api.ReasonOneCopy:      connect.CodeFailedPrecondition,
 	api.ReasonNotFinal:     connect.CodeOutOfRange,
 	api.ReasonRejected:     connect.CodeFailedPrecondition,
 	api.ReasonTooLate:      connect.CodeFailedPrecondition,

@@ -1,5 +1,6 @@
 """Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy."""
 
+import base64
 import json
 import multiprocessing
 import os
@@ -92,6 +93,15 @@ class ClientTest(unittest.TestCase):
         back = client.return_payment(m.ReturnPaymentRequest(key=new_key(), id=client.pay(payment(20, 50)).id, reason="AM05"))
         self.assertEqual(client.get_payment(m.GetPaymentRequest(id=back.id)).entry.return_reason, "AM05")
         self.assertEqual(self.available(20), OPENING)
+
+    def test_a_receipt_names_a_listed_key(self):
+        client = self.connect()
+        paid = client.pay(payment(11, 1250))
+        signed = client.get_receipt(m.GetReceiptRequest(id=paid.id, wait="30s"))
+        header, claims = (json.loads(base64.urlsafe_b64decode(part + "==")) for part in signed.jws.split(".")[:2])
+        self.assertEqual((claims["id"], claims["amount_minor"], claims["state"]), (paid.id, "1250", signed.state))
+        self.assertIn(header["kid"], [key["kid"] for key in json.loads(client.get_receipt_keys(m.GetReceiptKeysRequest()).jwks)["keys"]])
+        self.assertEqual(len(client.get_checkpoint(m.GetCheckpointRequest()).hash), 64)
 
     def test_a_zero_that_is_given_is_sent(self):
         client = self.connect()

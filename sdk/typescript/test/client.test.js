@@ -1,5 +1,6 @@
 // Tests of the installed package. sdk/sdk_test.go starts their network and their faulty proxy.
 import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -9,6 +10,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { create, toBinary } from "@bufbuild/protobuf";
+import { createLocalJWKSet, jwtVerify } from "jose";
 import { createClient, LocationSchema, MeridianError, newKey } from "meridian-ledger";
 
 const replicas = env.REPLICAS.split(",");
@@ -48,6 +50,21 @@ test("details reach the payee, and are found", async () => {
   const { entries } = await client.findReference({ account: "earth-1:10", text: reference });
   assert.deepEqual(entries.map((e) => [e.id, e.details, e.remittance]), [[paid.id, "present", "März"]]);
   await assert.rejects(client.pay({ ...money, key: newKey(), uetr: reference }), { reason: "invalid_details" });
+});
+
+test("a stock library checks a receipt and a checkpoint", async () => {
+  const client = connect(), paid = await client.pay(payment(11, 1250n));
+  const { jws } = await client.getReceipt({ id: paid.id, wait: { seconds: 30n } });
+  const keys = createLocalJWKSet(JSON.parse((await client.getReceiptKeys({})).jwks));
+  const asReceipt = { typ: "meridian-receipt+jwt", issuer: "earth-1", algorithms: ["EdDSA"] };
+  const { payload } = await jwtVerify(jws, keys, asReceipt);
+  assert.deepEqual([payload.id, payload.to, payload.amount_minor, payload.memo], [paid.id, "earth-1:100", "1250", "Café 火"]);
+  const [header, , signature] = jws.split("."), dearer = Buffer.from(JSON.stringify({ ...payload, amount_minor: "9999" })).toString("base64url");
+  await assert.rejects(jwtVerify(`${header}.${dearer}.${signature}`, keys), { code: "ERR_JWS_SIGNATURE_VERIFICATION_FAILED" });
+
+  const checkpoint = await client.getCheckpoint({});
+  assert.equal((await jwtVerify(checkpoint.jws, keys, { typ: "meridian-checkpoint+jwt" })).payload.hash, (await client.getHash({ position: checkpoint.position })).hash);
+  await assert.rejects(jwtVerify(checkpoint.jws, keys, asReceipt), { claim: "typ" });
 });
 
 test("a field that would be dropped or changed is refused", async () => {

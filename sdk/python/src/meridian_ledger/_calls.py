@@ -122,6 +122,18 @@ class Calls(ABC):
         """ListDays lists the days that this outpost has closed."""
         return self._call("ListDays", "read", request, m.DayList)
 
+    def get_receipt(self, request: m.GetReceiptRequest) -> m.SignedReceipt:
+        """GetReceipt signs a receipt for a payment, which anyone can check with the network's public keys."""
+        return self._call("GetReceipt", "read", request, m.SignedReceipt)
+
+    def get_checkpoint(self, request: m.GetCheckpointRequest) -> m.SignedCheckpoint:
+        """GetCheckpoint signs a recent position of the final history, with its hash. It shows no payment, so any token may ask."""
+        return self._call("GetCheckpoint", "read", request, m.SignedCheckpoint)
+
+    def get_receipt_keys(self, request: m.GetReceiptKeysRequest) -> m.ReceiptKeys:
+        """GetReceiptKeys gives the public keys of every outpost, as far as this one has heard of them."""
+        return self._call("GetReceiptKeys", "read", request, m.ReceiptKeys)
+
     def open_account(self, request: m.OpenAccountRequest) -> m.Answer:
         """OpenAccount opens an account at this outpost."""
         return self._call("OpenAccount", "write", request, m.Answer)

@@ -657,6 +657,12 @@ class GetBooksRequest:
 
 
 @dataclass(kw_only=True, slots=True)
+class GetCheckpointRequest:
+    wait: Duration | None = None
+    """As for a receipt. It waits only while no position at all is known to have a second copy."""
+
+
+@dataclass(kw_only=True, slots=True)
 class GetContactsRequest:
     upcoming: int = 0
     """If set, list only this many contacts: those under way, and then the next to start."""
@@ -725,6 +731,20 @@ class GetPaymentResponse:
     ended_by: str = ""
     refunded_minor: int | None = None
     """For a payment, at its payee's home: how much of it has been refunded."""
+
+
+@dataclass(kw_only=True, slots=True)
+class GetReceiptKeysRequest:
+    pass
+
+
+@dataclass(kw_only=True, slots=True)
+class GetReceiptRequest:
+    id: str = ""
+    """The payment's id. The token must be able to read its payer's or its payee's account."""
+    wait: Duration | None = None
+    """A receipt is signed only once the vault or another outpost has the payment, which usually takes a second. Hold the call
+    this long for that, before it fails with "one_copy". It is 3 wall seconds by default, and at most 30."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1477,6 +1497,12 @@ class Problem:
 
 
 @dataclass(kw_only=True, slots=True)
+class ReceiptKeys:
+    jwks: str = ""
+    """A JWK Set, as JSON. It also lists the restores, and how far each replaced key may vouch."""
+
+
+@dataclass(kw_only=True, slots=True)
 class RefundRequest:
     key: str = ""
     """One of the keys of the account that pays back."""
@@ -1706,6 +1732,23 @@ class SignInRequest:
 class SignInResponse:
     secret: str = ""
     """The token that the link stood for."""
+
+
+@dataclass(kw_only=True, slots=True)
+class SignedCheckpoint:
+    jws: str = ""
+    """A JWS in compact form."""
+    position: int = 0
+    """What it says: the last position that the vault or another outpost is known to have too, and the hash there in hexadecimal."""
+    hash: str = ""
+
+
+@dataclass(kw_only=True, slots=True)
+class SignedReceipt:
+    jws: str = ""
+    """A JWS in compact form. docs/formats/receipts.md has its claims."""
+    state: str = ""
+    """What it says of the payment: "accepted" or "final"."""
 
 
 @dataclass(kw_only=True, slots=True)

@@ -1,0 +1,62 @@
+# Signed receipts
+
+A model designed and built this, and chose its tests. No person has reviewed it.
+
+## The problem
+
+A receipt was the JSON that `pay --json` printed. Anyone could type one, and checking one took an auditor's token and a replay of the history.
+A signature raises three questions: which key signs, when a payment is safe to vouch for, and how a checker learns of rotations and restores.
+
+## Which key signs
+
+The signing key must be certified by the admin key, which no replica holds.
+
+| Option | Cost |
+|---|---|
+| Derive a new Ed25519 key for each generation, with a new certificate | A replica can derive the key, and can't make its certificate. So every folder of the last release needs `certs renew` and a copy of new secrets, on five sites, before anything is signed. Cards have a fixed size in notices, so the certificate needs a format of its own |
+| Sign with the replica's TLS key | It is of one replica, lasts two years, and is certified by a root that `--now` replaces. A checker would need every replica's chain |
+| **Sign with the generation's X25519 key, by XEdDSA** | One key has two uses, and we carry 25 lines of signing on `filippo.io/edwards25519` |
+
+I chose the last. Every card already certifies that key, every folder has every founder's first card, and an upgraded network signs with no step at all.
+The output is plain Ed25519: Go's `crypto/ed25519` and npm's `jose` both check it in the tests. XEdDSA is Signal's scheme for this very pair of uses, and a link's secret is only ever used through HKDF.
+I checked the steps against public quotations of its specification, and not against the specification itself or its vectors. A cryptographer should read `keyring/signing.go`.
+
+The JWS is made and parsed by `golang-jwt`, which tokens use already. `go-jose` would have added a type for a JWK, and a second JOSE library.
+
+## When a payment is safe
+
+The rule is that the vault or another outpost holds the entry. Three things make "holds" stricter than it first looked.
+
+- **A count is not enough.** A restore drops an atomic batch that only partly got out. A usable watermark never ends inside one, so the notary compares stamps.
+- **A position needs its whole prefix.** Mars can make Earth's payment final after one of its own that no copy has. Earth's payment outlasts a restore, and its position and hash don't. So a receipt says `accepted` until the position is in the vault or final elsewhere.
+- **Not every holder counts.** A restore goes on without a leaver, or an excused newcomer. During a closing, what an outpost holds may have come after its answer, so only what it has made final counts.
+
+Freezes wait for the vault by hurrying the shipper. Any holder can ask for a receipt, so that would let anyone add commands to the log that payments share. The notary only watches, and a fresh payment's receipt waits for the next shipment, which comes every 250 ms.
+
+## How keys spread
+
+Cards cross only between the two ends of a link. With those alone, Ceres would for ever hand out a key that Mars had ended.
+
+| Option | Why not |
+|---|---|
+| Ask every outpost, and merge | Nobody can reach them all. The command still merges those that it can |
+| An entry in the history | It would place the limit exactly. But a card is longer than a memo, and every reader of the history would meet a new kind |
+| **A list in the ledger, passed on in statuses** | It costs 5 bytes a status once any outpost has rotated or joined, and about 170 more while two lists differ, as in a blackout |
+
+A network that never changes keys has an empty list, so its log, digests and datagrams are as they were.
+
+## How far an old key may vouch
+
+A limit of time alone lets a thief use any id with an old date. A limit of ids alone lets one give an old id today's date. So the limit has both, and a position.
+
+The limit must never cut off a true receipt. A follower may sign while the leader rotates, so the key is chosen by the ledger and not by the folder: a signer takes its summary, and then reads the newest listed card.
+The leader commits the card first, and takes the limit from a later summary. No receipt of the old key can then lie beyond it.
+
+The limit is stored with the next generation, as what came before it. Generation 0 has no record, and a network that the last release rotated has lost its own first card, which the other outposts still list.
+
+## What is left
+
+- A disk from before a plain rotation can forge receipts dated before it. Only `--now` ends that.
+- A limit has no signature of its own. It is as trustworthy as the outposts and the connection that gave the file.
+- A first keys file trusts its source for the admin keys. Later runs refuse another.
+- After a restore of several outposts at once, a kept payment's position can change, and only `verify` shows that.
