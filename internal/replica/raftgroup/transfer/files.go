@@ -83,19 +83,24 @@ func copyRange(to io.Writer, file io.ReaderAt, name string, from, end int64) err
 	return nil
 }
 
-// Pinned is a set of open files. They stay readable if the machine deletes them.
+// Pinned is a set of files that stay readable if the machine deletes them. Cold files are the exception, and are opened only when they
+// are read. They are hardly ever deleted, and ten years have more of them than a process may have open.
 type Pinned struct {
 	files   []File
 	paths   []string
-	handles []vfs.File
+	handles []*disk.Handle
+	all     *disk.Handles
 }
 
-// Pin opens files, which are relative to dir.
+// Pin takes files that are relative to dir.
 func Pin(fs vfs.FS, dir string, files []File) (*Pinned, error) {
-	p := &Pinned{}
+	p := &Pinned{all: &disk.Handles{FS: fs, Most: 1}}
 	for _, f := range files {
 		path := fs.PathJoin(dir, f.Name)
-		handle, err := open(fs, path)
+		handle, err := p.all.Resting(path, 0)
+		if err == nil && !f.Cold {
+			err = handle.Keep()
+		}
 		if err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
@@ -110,7 +115,7 @@ func (p *Pinned) addHead(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	p.paths, p.handles = slices.Insert(p.paths, 0, path), slices.Insert(p.handles, 0, handle)
+	p.paths, p.handles = slices.Insert(p.paths, 0, path), slices.Insert(p.handles, 0, p.all.Kept(path, handle))
 	info, err := handle.Stat()
 	if err == nil {
 		p.files = slices.Insert(p.files, 0, File{File: disk.File{Name: path, Size: info.Size()}, Sum: disk.SealedSum})

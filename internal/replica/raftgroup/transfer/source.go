@@ -75,10 +75,13 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 	c := chunk{serial: a.serial, snapshot: at.index, fileSize: at.files[a.file].Size}
 	size := min(a.size, c.fileSize-a.offset)
 	s.buf = slices.Grow(s.buf[:0], int(size))[:size]
-	if err := readAt(at.handles[a.file], at.paths[a.file], s.buf, a.offset); err != nil {
-		return gone, err
+	err := readAt(at.handles[a.file], at.paths[a.file], s.buf, a.offset)
+	if err == nil {
+		err = at.check(a.file, a.offset, s.buf)
 	}
-	if err := at.check(a.file, a.offset, s.buf); err != nil {
+	if err != nil && s.hasDropped(&at.files[a.file]) {
+		return gone, nil
+	} else if err != nil {
 		return gone, err
 	}
 	if len(a.have) > 0 && bytes.Equal(a.have, hash(s.buf)) {
@@ -87,6 +90,11 @@ func (s *Source) answer(peer network.Slot, a ask) (chunk, error) {
 		c.data = s.buf
 	}
 	return c, nil
+}
+
+// hasDropped reports whether the machine was free to delete a file that an older snapshot's session did not keep open. That is no damage.
+func (s *Source) hasDropped(f *File) bool {
+	return f.Cold && !slices.ContainsFunc(s.files, func(now File) bool { return now.Name == f.Name })
 }
 
 // check lets the source find its own damage. It reads an extent again at its end if the requests for it came out of order.
