@@ -52,7 +52,7 @@ func (s *state) format() ledger.Format {
 type proposeFunc func(command []byte, tag any, failed func(error))
 
 // groupRef stands for the Raft group while the parts are wired. The group can
-// start only after them, because it calls them. Only counted, Status and leader may be called before it is set.
+// start only after them, because it calls them. Only counted, Status, peerAway and leader may be called before it is set.
 type groupRef struct {
 	atomic.Pointer[raftgroup.Group]
 	// listed is the slots in the network file at the start.
@@ -71,6 +71,12 @@ func (g *groupRef) Status() raftgroup.Status {
 		return group.Status()
 	}
 	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1, Members: g.listed}
+}
+
+// peerAway reports whether some member may have to fetch files: it is down, behind the log or still filling in.
+func (g *groupRef) peerAway() bool {
+	s := g.Status()
+	return s.Members&^s.Holders.Replicas != 0
 }
 
 func (g *groupRef) leader() network.Slot                      { return g.Status().Leader }

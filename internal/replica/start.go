@@ -97,6 +97,7 @@ func Start(c Config) (*Replica, error) {
 		clock: r.time, digests: r.digests, announcer: r.announcer, vault: r.vault,
 		group: group, monitor: r.monitor, stepper: r.stepper, links: links, backlogs: backlogs, chores: chores,
 	}
+	machine.config.Options.Keys.PeerAway = group.peerAway
 	r.vault.gossip = r.gossip
 	r.vault.connect(&c, chores, *r.controller, func() { apply.Post(machine.updateSending) })
 	r.vault.fs = files

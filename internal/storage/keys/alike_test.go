@@ -15,9 +15,11 @@ import (
 )
 
 // replay gives a store the items, and aligns it before one of them. Its own seed, batches, checkpoints,
-// power cuts and the pace of its merges are drawn from rng.
+// power cuts, the absences of its peers and the pace of its merges are drawn from rng.
 func replay(t *testing.T, rng *rand.Rand, items []item, alignAt int) (vfs.FS, []disk.File) {
 	fs, options := vfs.NewCrashableMem(), Options{MemtableKeys: 8, Seed: rng.Uint64()}
+	away := false
+	options.PeerAway = func() bool { return away }
 	s := openOld(t, fs, options, nil)
 	var manifest []byte
 	for i, saved, pace := 0, 0, rng.IntN(4); i < len(items); i++ {
@@ -46,8 +48,11 @@ func replay(t *testing.T, rng *rand.Rand, items []item, alignAt int) (vfs.FS, []
 		case 9:
 			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng})
 			s, i, pace = openOld(t, fs, options, manifest), saved-1, rng.IntN(4)
+		case 10:
+			away = !away
 		}
 	}
+	away = false
 	save(t, s)
 	settle(t, s)
 	manifest, files := save(t, s)

@@ -167,7 +167,7 @@ func fill(t failer, s *Store, from *source, p pattern, n int) {
 // settle runs Maintain until nothing is left to do.
 func settle(t failer, s *Store) {
 	t.Helper()
-	for more := true; more || len(s.merges) > 0; {
+	for more := true; more || s.nextMerge() != nil; {
 		var err error
 		more, err = s.Maintain()
 		must(t, err)

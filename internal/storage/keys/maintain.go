@@ -16,6 +16,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	if s.failed != nil {
 		return false, s.failed
 	}
+	s.watchPeers()
 	if s.memtableShare.Over() {
 		s.mu.Lock()
 		s.fitMemtables()

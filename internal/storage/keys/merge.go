@@ -1,7 +1,6 @@
 package keys
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 )
@@ -54,9 +53,19 @@ func (s *Store) startMerge(id uint64, inputs []*table) error {
 	return nil
 }
 
-// stepMerge writes one section of the merge that is nearest its end.
+// nextMerge gives the merge that is nearest its end, of those that may run, or nil.
+func (s *Store) nextMerge() (next *merge) {
+	for _, m := range s.merges {
+		if (next == nil || m.left < next.left) && s.mayRun(m) {
+			next = m
+		}
+	}
+	return next
+}
+
+// stepMerge writes one section of the next merge.
 func (s *Store) stepMerge() error {
-	m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.left, b.left) })
+	m := s.nextMerge()
 	s.builder.filtering = s.hasherOf(m.output)
 	for !s.builder.full() && !m.done() {
 		if err := m.pop(&s.workReader, s.builder.next()); err != nil {

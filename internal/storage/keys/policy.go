@@ -119,7 +119,7 @@ func (s *Store) mergeDue() bool {
 	puts := s.puts.Load()
 	s.mergeBudget = min(s.mergeBudget+mergePace*int(puts-s.budgetedPuts), 2*mergePace*s.options.MemtableKeys)
 	s.budgetedPuts = puts
-	if len(s.merges) == 0 {
+	if s.nextMerge() == nil {
 		s.mergeBudget = 0
 	}
 	return s.mergeBudget > 0

@@ -72,6 +72,8 @@ type Options struct {
 	// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
 	// If it is nil, Prefetch works on its caller's thread.
 	Parallel func(n int, f func(i int))
+	// PeerAway, if set, reports whether a store that is alike has stopped following this one, and may come to fetch its tables.
+	PeerAway func() bool
 }
 
 // Store is the keys of one replica.
@@ -127,6 +129,7 @@ type Store struct {
 	merges       []*merge
 	mergeBudget  int   // how many keys merges may write before they pause
 	budgetedPuts int64 // the value of puts when mergeBudget was last raised
+	absence      *absence
 	resizes      []filterResize
 	sorter       sorter
 	builder      builder
