@@ -39,14 +39,18 @@ rate = "2 Mbit/s"
 
 const coldAccounts = 1000
 
-func newAgeingMars(t *testing.T) *operator {
-	o := newOperator(t)
+func (o *operator) describeAgeingMars() {
 	o.write("network.toml", earthAndMars)
 	sheet := "account,name,balance\nearth:1,Depot,0\n"
 	for n := range coldAccounts {
 		sheet += fmt.Sprintf("mars:%d,Holder %[1]d,10000000.00\n", n+1)
 	}
 	o.write("accounts.csv", sheet)
+}
+
+func newAgeingMars(t *testing.T) *operator {
+	o := newOperator(t)
+	o.describeAgeingMars()
 	o.run(upSmall+" --detach", 0, "")
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -122,10 +122,11 @@ func (a *ageing) measure(size, away int64) error {
 	a.figures.add("payments", a.accepted.Load())
 	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
 	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
-	unharmed := func() error { return nil }
+	unharmed, idle := func() error { return nil }, func() error { a.sleep(restFor); return nil }
 	for _, step := range []func() error{
+		func() error { return a.timePayments("down", idle) },
 		func() error { return a.recover("return", unharmed) },
-		func() error { return a.timePayments("rest", func() error { a.sleep(restFor); return nil }) },
+		func() error { return a.timePayments("rest", idle) },
 		func() error { return a.recover("restart", unharmed) },
 		a.noteMemory, a.timeStatements, a.timeOldKeys,
 		func() error { return a.recover("flip", func() error { return flipFirstBlock(a.victim.DataDir()) }) },

@@ -1,6 +1,9 @@
 package streamstore
 
 import (
+	"math"
+	"slices"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore/record"
@@ -9,32 +12,46 @@ import (
 // lookBack is how many blocks before an entry its atomic batch can begin, and one more.
 const lookBack = 4
 
+// youngBlocks is as far as the simulator's streams grow.
+const youngBlocks = 64
+
 // Settle has Save mark as cold the segments and volumes that nothing reads which keeps to the entries from some counts on (R28).
 // Those must be the entries that are final, or fewer.
 func (c *Checkpoint) Settle(counts []entry.Number) {
 	c.cold = map[*record.File]bool{}
+	size := c.store.layout.segmentBlocks()
 	for i, v := range c.view.streams[:min(len(counts), len(c.view.streams))] {
-		settled := v.firstNeeded(counts[i]) / c.store.layout.segmentBlocks()
-		for _, seg := range v.sealed.segments[:settled] {
-			c.cold[seg.file] = true
+		needed := v.needed(counts[i])
+		mark := func(file *record.File, nth int, blocks uint64) {
+			from := uint64(nth) * blocks
+			c.cold[file] = !slices.ContainsFunc(needed, func(n blocksBetween) bool { return n.from < from+blocks && from < n.to })
+		}
+		for nth, seg := range v.sealed.segments {
+			mark(seg.file, nth, size)
 		}
 		for level, volumes := range v.sealed.volumes {
-			for _, vol := range volumes[:min(uint64(len(volumes)), settled/c.store.layout.volumeSegments(level))] {
-				c.cold[vol.file] = true
+			for nth, vol := range volumes {
+				mark(vol.file, nth, size*c.store.layout.volumeSegments(level))
 			}
 		}
 	}
 }
 
-// firstNeeded is the first block that is read along with an entry and all later ones, or to seal those: it has their model, or trains the next.
-func (v *state) firstNeeded(n entry.Number) uint64 {
+type blocksBetween struct{ from, to uint64 }
+
+// needed gives the blocks that are read along with an entry and all later ones, or to seal those: they have a model, or train the next.
+func (v *state) needed(n entry.Number) []blocksBetween {
 	k := min(block.Of(max(n, 1)), v.sealed.blocks)
-	if v.store.layout.segmentBlocks() == 1 { // only in the lab, whose streams seldom outgrow the blocks that train their models
-		return max(k, 1) - 1
+	if v.store.layout.segmentBlocks() == 1 && k < youngBlocks { // only in the lab, where all blocks would else be kept for training
+		return []blocksBetween{{max(k, 1) - 1, math.MaxUint64}}
 	}
 	k -= min(k, max(lookBack, v.store.layout.runBlocks))
 	next := block.EpochOf(block.EpochOf(k).End)
-	return block.EpochOf(min(k, next.TrainFrom)).First
+	ranges := []blocksBetween{{k, math.MaxUint64}, {next.TrainFrom, next.TrainTo}}
+	for e := block.EpochOf(min(k, next.TrainFrom)); e.First <= k; e = block.EpochOf(e.End) {
+		ranges = append(ranges, blocksBetween{e.First, e.First + 1})
+	}
+	return ranges
 }
 
 // MayBeCold reports whether an entry is in a segment that is complete, or will be once its blocks are sealed.
