@@ -27,7 +27,7 @@ func spendWagesBehindABacklog(t *testing.T, upgraded ...string) {
 	u.write("network.toml", strings.Replace(threeOutposts, "2 Mbit/s", "8 kbit/s", 1))
 	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900000000.00\nmars:1,Miner,0\nceres:1,Mine,0\n")
 	u.install(u.old)
-	u.upInstalled(".meridian")
+	u.upInstalled()
 	u.pay("earth:1 mars:1 1.00 --wait final")
 	u.upgradeAll(upgraded...)
 

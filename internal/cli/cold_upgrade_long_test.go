@@ -38,7 +38,7 @@ func TestTheLastReleasesFilesBecomeColdThroughWipesAndARestore(t *testing.T) {
 	u := &upgrade{operator: newOperator(t), old: labtest.PreviousRelease(t), new: labtest.Binary(t)}
 	u.describeAgeingMars()
 	u.install(u.old)
-	u.upInstalled(".meridian")
+	u.upInstalled()
 	u.explainFailure()
 	early, ids := u.age(2_000_000)
 	replays := func() {

@@ -33,11 +33,12 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
   - quiet_cores_PHASE: the leader's processor use with no payments.
   - refusal_p99_ms: the time to turn a holder away, if there are too many.`,
 
-	"bench age": `One outpost is loaded to each of --sizes. A follower is down for the last 12 million payments, or --payments. It is then started three times: as it is (return), with a bit flipped in its keys (flip) and with an empty disk (rebuild). Meanwhile 6,000 payments arrive each wall second.
+	"bench age": `One outpost is loaded to each of --sizes. A follower is down for the last 12 million payments, or --payments. It is then started three times: as it is (return), with a bit flipped in its history (flip) and with an empty disk (rebuild). Meanwhile 6,000 payments arrive each wall second.
 
   - PHASE_ms, PHASE_fetched_bytes: from the follower's start until it votes and has caught up, and what it fetched beyond the log.
-  - PHASE_ack_p99_ms: payments' latency in that time, and at rest.
-  - stored_bytes, missed_bytes: a replica's history and keys, and their growth while the follower was down.`,
+  - PHASE_ack_p99_ms: payments' latency in that time, while the follower is down, and at rest.
+  - stored_bytes, missed_bytes: a replica's history and keys, and their growth while the follower was down.
+  - restore_ms, restore_hot_bytes: from the loss of every disk until a payment is taken, and the files that were read from the vault first.`,
 
 	"bench capacity": `Clients send 100 million payments as fast as they are answered, in batches of 4,000, with 8 batches in flight for each outpost. With --outposts 1 they send 50 million. With --batch 1, 512 clients send 3 million.
 

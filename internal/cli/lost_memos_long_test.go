@@ -31,7 +31,7 @@ func onTheFifthRelease(t *testing.T, network string) *upgrade {
 	u.write("network.toml", network)
 	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900.00\nearth:2,Shop,0\nmars:1,Greenhouse,900.00\n")
 	u.install(u.old)
-	u.upInstalled(".meridian")
+	u.upInstalled()
 	u.explainFailure()
 	return u
 }

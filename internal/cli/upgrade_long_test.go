@@ -32,7 +32,7 @@ func newUpgrade(t *testing.T, old string) *upgrade {
 	u.write("network.toml", strings.Replace(threeOutposts, "name = \"earth\"\nreplicas = 1", `name = "earth"`, 1))
 	u.write("accounts.csv", runbookAccounts)
 	u.install(u.old)
-	u.upInstalled(".meridian")
+	u.upInstalled()
 	u.explainFailure()
 	return u
 }
@@ -61,7 +61,8 @@ func (u *upgrade) install(program string) {
 }
 
 // upInstalled makes a network. An earlier release may pick a port that another process then takes, and must pick again.
-func (u *upgrade) upInstalled(dir string) {
+func (u *upgrade) upInstalled() {
+	const dir = ".meridian"
 	u.t.Helper()
 	labtest.Await(u.t, "free ports", func() bool {
 		cmd := exec.Command(filepath.Join(u.dir, "meridian"), strings.Fields(upSmall+" --detach --dir "+dir)...)

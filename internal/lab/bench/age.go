@@ -122,7 +122,13 @@ func (a *ageing) measure(size, away int64) error {
 	a.figures.add("payments", a.accepted.Load())
 	a.figures.add("stored_bytes", leader.HistoryBytes+leader.KeyBytes)
 	a.figures.add("missed_bytes", leader.HistoryBytes+leader.KeyBytes-before)
-	unharmed, idle := func() error { return nil }, func() error { a.sleep(restFor); return nil }
+	unharmed := func() error { return nil }
+	idle := func() error {
+		if !a.sleep(restFor) {
+			return a.err()
+		}
+		return nil
+	}
 	for _, step := range []func() error{
 		func() error { return a.timePayments("down", idle) },
 		func() error { return a.recover("return", unharmed) },
@@ -144,7 +150,7 @@ func (a *ageing) measure(size, away int64) error {
 func (a *ageing) noteMemory() error {
 	usage, _ := lab.UsageOf(a.victim.PID())
 	descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", a.victim.PID()))
-	a.figures.add("files", countFiles(a.victim.DataDir()))
+	a.figures.add("files", len(filesIn(a.victim.DataDir())))
 	a.figures.add("open_files", len(descriptors))
 	a.figures.add("rss_bytes", usage.RSS)
 	if head, err := os.Stat(filepath.Join(a.victim.DataDir(), "snapshot")); err == nil {

@@ -27,8 +27,18 @@ func flipFirstBlock(dataDir string) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
-// countFiles counts the segments, tables and other files of a replica's ledger.
-func countFiles(dataDir string) int {
+// filesIn lists the segments, tables and other files of a replica's ledger.
+func filesIn(dataDir string) []string {
 	paths, _ := filepath.Glob(filepath.Join(dataDir, "state-*", "*", "*"))
-	return len(paths)
+	return paths
+}
+
+// bytesIn adds up the files of a stopped replica's ledger. Those that it has yet to fetch are empty.
+func bytesIn(dataDir string) (total int64) {
+	for _, path := range filesIn(dataDir) {
+		if info, err := os.Stat(path); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
 }

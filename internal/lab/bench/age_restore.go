@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"time"
@@ -21,6 +22,9 @@ func (a *ageing) timeRestore() error {
 		return nil
 	}
 	a.enter("restore", "timing a restore from the vault")
+	if err := a.growToSnapshot(); err != nil {
+		return err
+	}
 	if err := a.awaitVault(); err != nil {
 		return err
 	}
@@ -41,6 +45,7 @@ func (a *ageing) timeRestore() error {
 		return fmt.Errorf("the restore failed: %w\n%s", err, said)
 	}
 	a.figures.add("restore_command_ms", milliseconds(time.Since(start)))
+	a.figures.add("restore_hot_bytes", bytesIn(a.replicas[0][0].DataDir()))
 	if err := a.faults("restart", names...); err != nil {
 		return err
 	}
@@ -86,14 +91,28 @@ func (a *ageing) awaitVault() error {
 	})
 }
 
-// awaitHistory waits until some replicas have fetched their old files.
+// awaitHistory waits until some replicas have fetched their old files, for as long as they lack less and less.
 func (a *ageing) awaitHistory(replicas ...*watchedReplica) error {
-	return a.await("the old files to be fetched", func() (bool, error) {
-		for _, p := range replicas {
-			if s := a.statusOf(p); s.GetRole() != "leader" && s.GetRole() != "follower" || s.GetLackingBytes() > 0 {
-				return false, nil
+	least, whole := int64(math.MaxInt64), false
+	for !whole {
+		err := a.await("the old files to be fetched", func() (bool, error) {
+			var lacking int64
+			for _, p := range replicas {
+				s := a.statusOf(p)
+				if s.GetRole() != "leader" && s.GetRole() != "follower" {
+					return false, nil
+				}
+				lacking += s.GetLackingBytes()
 			}
+			less := lacking < least
+			least, whole = min(least, lacking), lacking == 0
+			return less, nil
+		})
+		if err != nil {
+			return err
+		} else if !whole && !a.sleep(awaitPoll) {
+			return a.err()
 		}
-		return true, nil
-	})
+	}
+	return nil
 }
