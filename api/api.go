@@ -26,6 +26,7 @@ const (
 	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes  // the body of that call
 	MaxKeysBytes     = 1 << 20                         // the body of a RotateKeys, which has room for 15,000 generations
 	MaxContactsBytes = 12 << 20                        // the body of a LoadContacts, which has room for the largest file in base64
+	MaxAskedBytes    = 2 << 20                         // a request that waits for approval, in protobuf
 	FeedPage         = 1000                            // entries in a page of a feed or the history, unless the call gives a limit
 	MaxPage          = 10_000                          // entries in a page
 	MaxPackedPage    = 1 << 16                         // entries in a packed page of the history
@@ -82,6 +83,7 @@ const (
 	RoleGateway  = "gateway"
 	RoleBank     = "bank"
 	RoleAuditor  = "auditor"
+	RoleUpkeep   = "upkeep"
 	RoleOperator = "operator"
 )
 
@@ -134,6 +136,17 @@ const (
 	ReasonTokenRevoked = "token_revoked"
 	ReasonLinkUsed     = "link_used"
 	ReasonForbidden    = "forbidden"
+)
+
+// ReasonApprovalNeeded means that the request waits for a second person. It has had no effect.
+// Once it is approved, send it again with the same token, key and fields.
+const ReasonApprovalNeeded = "approval_needed"
+
+// The states of a request for approval.
+const (
+	ApprovalWaiting  = "waiting"
+	ApprovalApproved = "approved"
+	ApprovalDone     = "done"
 )
 
 // Reasons that only an outpost's restore brings about. All are errors in the request.

@@ -398,7 +398,7 @@ func (x *FreezeRequest) GetAllowDuplicate() bool {
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "holder", "bank", "gateway", "auditor" or "operator".
+	// "holder", "bank", "gateway", "auditor", "upkeep" or "operator".
 	Role      string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Account   string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	ReadOnly  bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
@@ -414,7 +414,9 @@ type Token struct {
 	// The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them.
 	NetDepositsMinor *int64 `protobuf:"varint,12,opt,name=net_deposits_minor,json=netDepositsMinor,proto3,oneof" json:"net_deposits_minor,omitempty"`
 	// The name of its bank, once the history has one.
-	Bank          string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
+	Bank string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
+	// Whom an operator's token belongs to, if it says.
+	Person        string `protobuf:"bytes,13,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *Token) GetBank() string {
 	return ""
 }
 
+func (x *Token) GetPerson() string {
+	if x != nil {
+		return x.Person
+	}
+	return ""
+}
+
 // Share limits how many answers a token may have recorded, accepted or refused. Replays are free.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +637,10 @@ type IssueTokenRequest struct {
 	FormerSenders []string `protobuf:"bytes,12,rep,name=former_senders,json=formerSenders,proto3" json:"former_senders,omitempty"`
 	// The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
 	// By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token.
-	Bank          string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
+	Bank string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
+	// Whom an operator's token is for, in up to 64 lower-case letters, digits and . _ @ -. Only `meridian token issue` with the admin
+	// folder can name a person. Any other operator's token belongs to the same person as the token that issued it.
+	Person        string `protobuf:"bytes,13,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +762,13 @@ func (x *IssueTokenRequest) GetFormerSenders() []string {
 func (x *IssueTokenRequest) GetBank() string {
 	if x != nil {
 		return x.Bank
+	}
+	return ""
+}
+
+func (x *IssueTokenRequest) GetPerson() string {
+	if x != nil {
+		return x.Person
 	}
 	return ""
 }
@@ -1765,7 +1784,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04memo\x18\x03 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xf7\x03\n" +
+	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\x8f\x04\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1781,13 +1800,14 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	" \x01(\tR\baccounts\x123\n" +
 	"\x13deposit_limit_minor\x18\v \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x121\n" +
 	"\x12net_deposits_minor\x18\f \x01(\x03H\x01R\x10netDepositsMinor\x88\x01\x01\x12\x12\n" +
-	"\x04bank\x18\x1e \x01(\tR\x04bankB\x16\n" +
+	"\x04bank\x18\x1e \x01(\tR\x04bank\x12\x16\n" +
+	"\x06person\x18\r \x01(\tR\x06personB\x16\n" +
 	"\x14_deposit_limit_minorB\x15\n" +
 	"\x13_net_deposits_minor\"<\n" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xc8\x03\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xe0\x03\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1802,7 +1822,8 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\x11depositLimitMinor\x88\x01\x01\x12'\n" +
 	"\x0funused_accounts\x18\v \x01(\tR\x0eunusedAccounts\x12%\n" +
 	"\x0eformer_senders\x18\f \x03(\tR\rformerSenders\x12\x12\n" +
-	"\x04bank\x18\x1e \x01(\tR\x04bankB\x16\n" +
+	"\x04bank\x18\x1e \x01(\tR\x04bank\x12\x16\n" +
+	"\x06person\x18\r \x01(\tR\x06personB\x16\n" +
 	"\x14_deposit_limit_minor\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +

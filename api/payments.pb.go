@@ -785,7 +785,9 @@ type Problem struct {
 	// With "possible_duplicate".
 	Matches *Matches `protobuf:"bytes,5,opt,name=matches,proto3" json:"matches,omitempty"`
 	// With "key_reused", unless it is not known.
-	FirstAnswer   *FirstAnswer `protobuf:"bytes,6,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
+	FirstAnswer *FirstAnswer `protobuf:"bytes,6,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
+	// With "approval_needed".
+	Approval      *Approval `protobuf:"bytes,7,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *Problem) GetFirstAnswer() *FirstAnswer {
 	return nil
 }
 
+func (x *Problem) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
 type Matches_Match struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -918,7 +927,7 @@ var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x02\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bmeridian/v1/oversight.proto\"\x95\x02\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -988,7 +997,7 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
-	"\breplayed\x18\x05 \x01(\bR\breplayed\"\x94\x02\n" +
+	"\breplayed\x18\x05 \x01(\bR\breplayed\"\xc7\x02\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
@@ -996,7 +1005,8 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\fduplicate_of\x18\x03 \x01(\tR\vduplicateOf\x12%\n" +
 	"\x0fkey_may_be_lost\x18\x04 \x01(\bR\fkeyMayBeLost\x12.\n" +
 	"\amatches\x18\x05 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12;\n" +
-	"\ffirst_answer\x18\x06 \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswerB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\ffirst_answer\x18\x06 \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\x121\n" +
+	"\bapproval\x18\a \x01(\v2\x15.meridian.v1.ApprovalR\bapprovalB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_payments_proto_rawDescOnce sync.Once
@@ -1024,6 +1034,7 @@ var file_meridian_v1_payments_proto_goTypes = []any{
 	(*Matches_Match)(nil),         // 9: meridian.v1.Matches.Match
 	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(*Approval)(nil),              // 12: meridian.v1.Approval
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.DatedPayment.payment:type_name -> meridian.v1.Payment
@@ -1041,12 +1052,13 @@ var file_meridian_v1_payments_proto_depIdxs = []int32{
 	11, // 12: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
 	4,  // 13: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
 	5,  // 14: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
-	10, // 15: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 15: meridian.v1.Problem.approval:type_name -> meridian.v1.Approval
+	10, // 16: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }
@@ -1054,6 +1066,7 @@ func file_meridian_v1_payments_proto_init() {
 	if File_meridian_v1_payments_proto != nil {
 		return
 	}
+	file_meridian_v1_oversight_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

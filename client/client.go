@@ -11,6 +11,8 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -40,7 +42,7 @@ type Config struct {
 	Timeout time.Duration
 	// MaxAttempts caps how often a call is sent. Zero means until its deadline.
 	MaxAttempts int
-	// NoBatching makes each Pay a request of its own.
+	// NoBatching makes each Pay a request of its own. So does a token that names a person, since an approval is for one exact request.
 	NoBatching bool
 	// Pinned keeps the client to Addresses, in place of looking for the leader.
 	// It suits a proxy, and calls about one replica such as GetStatus and Vouch.
@@ -97,6 +99,7 @@ func New(config Config) (*Client, error) {
 	if strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("client: a token is one word of printable ASCII")
 	}
+	config.NoBatching = config.NoBatching || namesPerson(config.Token)
 	if config.Timeout <= 0 {
 		config.Timeout = DefaultTimeout
 	}
@@ -108,6 +111,14 @@ func New(config Config) (*Client, error) {
 		c.startSenders()
 	}
 	return c, nil
+}
+
+func namesPerson(token string) bool {
+	var claims struct{ Person string }
+	_, rest, _ := strings.Cut(token, ".")
+	payload, _, _ := strings.Cut(rest, ".")
+	text, err := base64.RawURLEncoding.DecodeString(payload)
+	return err == nil && json.Unmarshal(text, &claims) == nil && claims.Person != ""
 }
 
 // Close releases the client's connections. Calls in progress make no further attempt.

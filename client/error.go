@@ -26,14 +26,16 @@ type Error struct {
 	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has been restored, so the key may have had an answer, and may even have been paid.
 	KeyMayBeLost bool
-	cause        error  // the context's error, if that ended the call
-	earlier      *Error // the last answer that was heard, if this is none
+	// Approval comes with api.ReasonApprovalNeeded. Once it is approved, make the same call with its key.
+	Approval *api.Approval
+	cause    error  // the context's error, if that ended the call
+	earlier  *Error // the last answer that was heard, if this is none
 }
 
 func errorOf(p *rpc.Problem) *Error {
 	return &Error{
 		Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter,
-		Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost,
+		Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost, Approval: p.Approval,
 	}
 }
 

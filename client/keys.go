@@ -12,7 +12,7 @@ import (
 func withKey(request proto.Message) proto.Message {
 	switch request.(type) {
 	case *api.IssueTokenRequest, *api.IssueTokensRequest, *api.SetLeadRequest, *api.AcceptClockRequest, *api.PlanConjunctionRequest,
-		*api.CancelConjunctionRequest, *api.LoadContactsRequest, *api.ClearContactsRequest, *api.SetCreditRequest:
+		*api.CancelConjunctionRequest, *api.LoadContactsRequest, *api.ClearContactsRequest, *api.SetCreditRequest, *api.SetFourEyesRequest:
 	default:
 		return request
 	}

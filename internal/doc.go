@@ -27,6 +27,7 @@
 //   - a payment is found by its reference: ledger/finding
 //   - accounts are closed, renamed and limited: ledger/managing
 //   - a bank's position is summed, and a day is closed: ledger/positions, ledger/booking and ledger/paying/books.go
+//   - an operator's change is approved, and recorded: service/oversight.go and ledger/oversight
 //   - outposts join and leave: ledger/roster, ledger/enrolling, upkeep/sites and replica/registrar.go
 //   - credits clear on arrival: ledger/arriving
 //   - streams are merged into the final history: ledger/history

@@ -114,6 +114,18 @@ const (
 	LedgerRevokeTokenProcedure = "/meridian.v1.Ledger/RevokeToken"
 	// LedgerSignInProcedure is the procedure name of the Ledger's SignIn RPC.
 	LedgerSignInProcedure = "/meridian.v1.Ledger/SignIn"
+	// LedgerSetFourEyesProcedure is the procedure name of the Ledger's SetFourEyes RPC.
+	LedgerSetFourEyesProcedure = "/meridian.v1.Ledger/SetFourEyes"
+	// LedgerListApprovalsProcedure is the procedure name of the Ledger's ListApprovals RPC.
+	LedgerListApprovalsProcedure = "/meridian.v1.Ledger/ListApprovals"
+	// LedgerApproveProcedure is the procedure name of the Ledger's Approve RPC.
+	LedgerApproveProcedure = "/meridian.v1.Ledger/Approve"
+	// LedgerDeclineProcedure is the procedure name of the Ledger's Decline RPC.
+	LedgerDeclineProcedure = "/meridian.v1.Ledger/Decline"
+	// LedgerGetAuditTrailProcedure is the procedure name of the Ledger's GetAuditTrail RPC.
+	LedgerGetAuditTrailProcedure = "/meridian.v1.Ledger/GetAuditTrail"
+	// LedgerRecordUpkeepProcedure is the procedure name of the Ledger's RecordUpkeep RPC.
+	LedgerRecordUpkeepProcedure = "/meridian.v1.Ledger/RecordUpkeep"
 	// LedgerPlanConjunctionProcedure is the procedure name of the Ledger's PlanConjunction RPC.
 	LedgerPlanConjunctionProcedure = "/meridian.v1.Ledger/PlanConjunction"
 	// LedgerListConjunctionsProcedure is the procedure name of the Ledger's ListConjunctions RPC.
@@ -495,6 +507,50 @@ var (
 			Procedure:  LedgerSignInProcedure,
 		}
 	})
+	ledgerSetFourEyesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SetFourEyes"),
+			Procedure:  LedgerSetFourEyesProcedure,
+		}
+	})
+	ledgerListApprovalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListApprovals"),
+			Procedure:        LedgerListApprovalsProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerApproveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Approve"),
+			Procedure:  LedgerApproveProcedure,
+		}
+	})
+	ledgerDeclineSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("Decline"),
+			Procedure:  LedgerDeclineProcedure,
+		}
+	})
+	ledgerGetAuditTrailSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetAuditTrail"),
+			Procedure:        LedgerGetAuditTrailProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	ledgerRecordUpkeepSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("RecordUpkeep"),
+			Procedure:  LedgerRecordUpkeepProcedure,
+		}
+	})
 	ledgerPlanConjunctionSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -753,6 +809,18 @@ type LedgerClient interface {
 	// SignIn takes the code of a sign-in link in place of a token, and gives its token. Only the first
 	// call succeeds, so a link whose answer is lost must be issued again.
 	SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error)
+	// SetFourEyes says whether an operator needs a second person to move money. This call always needs one.
+	SetFourEyes(context.Context, *api.SetFourEyesRequest) (*api.FourEyes, error)
+	// ListApprovals gives that rule, and the requests that are open.
+	ListApprovals(context.Context, *api.ListApprovalsRequest) (*api.ApprovalList, error)
+	// Approve lets another person's request act, once, when they send it again. A repeat changes nothing.
+	Approve(context.Context, *api.DecisionRequest) (*api.Done, error)
+	// Decline ends a request that has not acted. Any operator may, also the one who asked.
+	Decline(context.Context, *api.DecisionRequest) (*api.Done, error)
+	// GetAuditTrail gives a page of the changes that staff and banks have made here, oldest first.
+	GetAuditTrail(context.Context, *api.AuditTrailRequest) (*api.AuditTrail, error)
+	// RecordUpkeep adds to the trail what was done at one replica. Only replicas make this call.
+	RecordUpkeep(context.Context, *api.RecordUpkeepRequest) (*api.Done, error)
 	// PlanConjunction lets the other outposts finalize while this one is dark.
 	PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error)
 	// ListConjunctions lists this outpost's plans.
@@ -944,6 +1012,18 @@ type LedgerHandler interface {
 	// SignIn takes the code of a sign-in link in place of a token, and gives its token. Only the first
 	// call succeeds, so a link whose answer is lost must be issued again.
 	SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error)
+	// SetFourEyes says whether an operator needs a second person to move money. This call always needs one.
+	SetFourEyes(context.Context, *api.SetFourEyesRequest) (*api.FourEyes, error)
+	// ListApprovals gives that rule, and the requests that are open.
+	ListApprovals(context.Context, *api.ListApprovalsRequest) (*api.ApprovalList, error)
+	// Approve lets another person's request act, once, when they send it again. A repeat changes nothing.
+	Approve(context.Context, *api.DecisionRequest) (*api.Done, error)
+	// Decline ends a request that has not acted. Any operator may, also the one who asked.
+	Decline(context.Context, *api.DecisionRequest) (*api.Done, error)
+	// GetAuditTrail gives a page of the changes that staff and banks have made here, oldest first.
+	GetAuditTrail(context.Context, *api.AuditTrailRequest) (*api.AuditTrail, error)
+	// RecordUpkeep adds to the trail what was done at one replica. Only replicas make this call.
+	RecordUpkeep(context.Context, *api.RecordUpkeepRequest) (*api.Done, error)
 	// PlanConjunction lets the other outposts finalize while this one is dark.
 	PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error)
 	// ListConjunctions lists this outpost's plans.
@@ -1042,6 +1122,12 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: ledgerRevokeTokenSpec(), Handler: adapter.revokeToken},
 		connect.Method{Spec: ledgerSignInSpec(), Handler: adapter.signIn},
+		connect.Method{Spec: ledgerSetFourEyesSpec(), Handler: adapter.setFourEyes},
+		connect.Method{Spec: ledgerListApprovalsSpec(), Handler: adapter.listApprovals},
+		connect.Method{Spec: ledgerApproveSpec(), Handler: adapter.approve},
+		connect.Method{Spec: ledgerDeclineSpec(), Handler: adapter.decline},
+		connect.Method{Spec: ledgerGetAuditTrailSpec(), Handler: adapter.getAuditTrail},
+		connect.Method{Spec: ledgerRecordUpkeepSpec(), Handler: adapter.recordUpkeep},
 		connect.Method{Spec: ledgerPlanConjunctionSpec(), Handler: adapter.planConjunction},
 		connect.Method{Spec: ledgerListConjunctionsSpec(), Handler: adapter.listConjunctions},
 		connect.Method{Spec: ledgerCancelConjunctionSpec(), Handler: adapter.cancelConjunction},
@@ -1278,6 +1364,30 @@ func (UnimplementedLedgerHandler) RevokeToken(context.Context, *api.RevokeTokenR
 
 func (UnimplementedLedgerHandler) SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SignIn is not implemented")
+}
+
+func (UnimplementedLedgerHandler) SetFourEyes(context.Context, *api.SetFourEyesRequest) (*api.FourEyes, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SetFourEyes is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListApprovals(context.Context, *api.ListApprovalsRequest) (*api.ApprovalList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListApprovals is not implemented")
+}
+
+func (UnimplementedLedgerHandler) Approve(context.Context, *api.DecisionRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Approve is not implemented")
+}
+
+func (UnimplementedLedgerHandler) Decline(context.Context, *api.DecisionRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.Decline is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetAuditTrail(context.Context, *api.AuditTrailRequest) (*api.AuditTrail, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetAuditTrail is not implemented")
+}
+
+func (UnimplementedLedgerHandler) RecordUpkeep(context.Context, *api.RecordUpkeepRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RecordUpkeep is not implemented")
 }
 
 func (UnimplementedLedgerHandler) PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error) {
@@ -1727,6 +1837,54 @@ func (c *ledgerClient) RevokeToken(ctx context.Context, req *api.RevokeTokenRequ
 func (c *ledgerClient) SignIn(ctx context.Context, req *api.SignInRequest) (*api.SignInResponse, error) {
 	var res api.SignInResponse
 	if err := c.client.CallUnary(ctx, ledgerSignInSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) SetFourEyes(ctx context.Context, req *api.SetFourEyesRequest) (*api.FourEyes, error) {
+	var res api.FourEyes
+	if err := c.client.CallUnary(ctx, ledgerSetFourEyesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListApprovals(ctx context.Context, req *api.ListApprovalsRequest) (*api.ApprovalList, error) {
+	var res api.ApprovalList
+	if err := c.client.CallUnary(ctx, ledgerListApprovalsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) Approve(ctx context.Context, req *api.DecisionRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerApproveSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) Decline(ctx context.Context, req *api.DecisionRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerDeclineSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetAuditTrail(ctx context.Context, req *api.AuditTrailRequest) (*api.AuditTrail, error) {
+	var res api.AuditTrail
+	if err := c.client.CallUnary(ctx, ledgerGetAuditTrailSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) RecordUpkeep(ctx context.Context, req *api.RecordUpkeepRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerRecordUpkeepSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2436,6 +2594,78 @@ func (h ledgerHandler) signIn(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.SignIn(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) setFourEyes(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.SetFourEyesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetFourEyes(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listApprovals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ListApprovalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListApprovals(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) approve(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.DecisionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Approve(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) decline(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.DecisionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Decline(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getAuditTrail(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.AuditTrailRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetAuditTrail(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) recordUpkeep(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RecordUpkeepRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RecordUpkeep(ctx, &req)
 	if err != nil {
 		return err
 	}

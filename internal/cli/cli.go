@@ -54,6 +54,7 @@ type commands struct {
 	History    historyCommand    `cmd:"" group:"audit" help:"Export or follow the final history."`
 	Settlement settlementCommand `cmd:"" group:"audit" help:"Sum what each outpost or bank paid each other one."`
 	Day        dayCommand        `cmd:"" group:"audit" help:"Close an outpost's day, even in a blackout, or list its days."`
+	Audit      auditCommand      `cmd:"" group:"audit" help:"Export who has changed what at an outpost."`
 	Verify     verifyCommand     `cmd:"" group:"audit" help:"Replay every outpost's history, and check it."`
 
 	Init initCommand `cmd:"" group:"machines" help:"Write a folder for each replica of a new network."`
@@ -63,6 +64,7 @@ type commands struct {
 	Emulator emulatorCommand `cmd:"" group:"machines" help:"Run the link emulator from its folder."`
 
 	Token       tokenCommand       `cmd:"" group:"upkeep" help:"Issue, list and revoke tokens."`
+	Approval    approvalCommand    `cmd:"" group:"upkeep" help:"Require a second operator, and approve requests."`
 	Conjunction conjunctionCommand `cmd:"" group:"upkeep" help:"Plan for an outpost's blackout, so that the others need not wait."`
 	Contacts    contactsCommand    `cmd:"" group:"upkeep" help:"Load or show the plan of when links are booked."`
 	Currency    currencyCommand    `cmd:"" group:"upkeep" help:"Show the network's currency, or name it once."`
@@ -218,7 +220,8 @@ func (env *Env) finish(err error) int {
 	// A script that asked for JSON gets its one object, whatever happened.
 	if env.JSON && !env.printed {
 		answer, _ := errors.AsType[*client.Error](err)
-		_ = env.Print(failure{err.Error(), client.Reason(err), answer != nil && answer.KeyMayBeLost}, nil) // there is nowhere left to report to
+		answer = cmp.Or(answer, new(client.Error))
+		_ = env.Print(failure{err.Error(), answer.Reason, answer.KeyMayBeLost, newApprovalReport(answer.Approval)}, nil) // there is nowhere left to report to
 	}
 	return code
 }
@@ -237,4 +240,6 @@ type failure struct {
 	Reason string `json:"reason,omitempty"`
 	// KeyMayBeLost can come with not_found.
 	KeyMayBeLost bool `json:"key_may_be_lost,omitempty"`
+	// Approval comes with approval_needed.
+	Approval *approvalReport `json:"approval,omitempty"`
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/sites"
 )
@@ -17,7 +18,7 @@ type retireOutpostCommand struct {
 }
 
 func (*retireOutpostCommand) Help() string {
-	return `The outpost announces that it is leaving, and the others stop paying it. Once every payment to it is final, it frees all holds and closes every account, frozen or not. Each payment has the account's number and name in its memo, and dated credits keep their dates. Keep it running until 'meridian status' says that it has retired. Then run this again, which takes it out of the admin folder, and stops it if 'up' runs it.
+	return `The outpost announces that it is leaving, and the others stop paying it. Once every payment to it is final, it frees all holds and closes every account, frozen or not. Each payment has the account's number and name in its memo, and dated credits keep their dates. Keep it running until 'meridian status' says that it has retired. Then run this again, which takes it out of the admin folder, and stops it if 'up' runs it. If the outpost requires two people, add your own --token-file.
 
 Examples:
 	meridian outpost retire ceres --forward-to earth-1:900
@@ -26,5 +27,12 @@ Examples:
 
 func (c *retireOutpostCommand) Run(ctx context.Context, env *Env) error {
 	retire := sites.Retire{Name: c.Name, ForwardTo: c.ForwardTo, Unjoined: c.Unjoined, Agreed: c.Yes, Wait: c.Wait}
+	if env.tokenGiven && !c.Unjoined {
+		var err error
+		if retire.Token, err = folder.ReadToken(env.TokenFile); err != nil {
+			return err
+		}
+		env.tokenGiven = false
+	}
 	return withAdmin(ctx, env, func(f *admin.Folder) (*sites.Result, error) { return retire.Run(ctx, c.person(env), f) }, writeSite)
 }

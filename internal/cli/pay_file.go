@@ -145,7 +145,11 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 			run.NoteAttempt(a)
 			onAttempt(a)
 		}
-		if run.Outposts[home], err = env.Open(config); err != nil {
+		outpost, err := env.Open(config)
+		if err == nil && claims != nil && claims.Person != "" {
+			err = checkSheetNeedsNoApproval(ctx, outpost)
+		}
+		if run.Outposts[home] = outpost; err != nil {
 			return err
 		}
 	}

@@ -29,17 +29,18 @@ type receipt struct {
 	// rejection is not recorded, and says nothing about earlier attempts.
 	Error string `json:"error,omitempty"`
 	// FirstAnswer comes with key_reused, and Matches and DuplicateOf with possible_duplicate.
-	FirstAnswer *firstAnswer `json:"first_answer,omitempty"`
-	Matches     *matches     `json:"matches,omitempty"`
-	DuplicateOf string       `json:"duplicate_of,omitempty"`
-	Key         string       `json:"key"`
-	Account     string       `json:"account,omitempty"`
-	From        string       `json:"from,omitempty"`
-	To          string       `json:"to,omitempty"`
-	Amount      int64        `json:"amount_minor,string,omitempty"`
-	Memo        string       `json:"memo,omitempty"`
-	ReleaseAt   time.Time    `json:"release_at,omitzero"`
-	Kind        string       `json:"kind,omitempty"`
+	FirstAnswer *firstAnswer    `json:"first_answer,omitempty"`
+	Matches     *matches        `json:"matches,omitempty"`
+	DuplicateOf string          `json:"duplicate_of,omitempty"`
+	Approval    *approvalReport `json:"approval,omitempty"`
+	Key         string          `json:"key"`
+	Account     string          `json:"account,omitempty"`
+	From        string          `json:"from,omitempty"`
+	To          string          `json:"to,omitempty"`
+	Amount      int64           `json:"amount_minor,string,omitempty"`
+	Memo        string          `json:"memo,omitempty"`
+	ReleaseAt   time.Time       `json:"release_at,omitzero"`
+	Kind        string          `json:"kind,omitempty"`
 	terms
 	export.Details
 	ForwardTo string `json:"forward_to,omitempty"`
@@ -114,6 +115,7 @@ func (f keyFlag) givenKey() (string, error) {
 func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 	if failed, ok := errors.AsType[*client.Error](err); ok {
 		r.Outcome, r.Reason, r.Message, r.Matches, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, matchesOf(failed.Matches), failed.DuplicateOf
+		r.Approval = newApprovalReport(failed.Approval)
 		if first := failed.FirstAnswer; first != nil {
 			r.FirstAnswer = &firstAnswer{first.Outcome, first.Id, first.Reason}
 		}

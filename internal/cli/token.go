@@ -30,7 +30,7 @@ type tokenCommand struct {
 }
 
 func (*tokenCommand) Help() string {
-	return `A token is good at one outpost. A holder's pays from and reads one account, a gateway's does so for every account there, a bank's also opens, funds and freezes accounts but only in its own ranges, an auditor's reads everything, and an operator's does everything. These commands need an operator's, or a bank's for its own holders.
+	return `A token is good at one outpost. A holder's pays from and reads one account, a gateway's does so for every account there, a bank's also opens, funds and freezes accounts but only in its own ranges, an auditor's reads everything, an upkeep token keeps the outpost running but can't read or move money, and an operator's does everything. These commands need an operator's, or a bank's for its own holders. An upkeep token may list and revoke.
 
 Examples:
 
@@ -46,6 +46,7 @@ type tokenReport struct {
 	Account   string      `json:"account"`
 	ReadOnly  bool        `json:"read_only"`
 	Label     string      `json:"label"`
+	Person    string      `json:"person,omitempty"`
 	IssuedAt  time.Time   `json:"issued_at,omitzero"`
 	ExpiresAt time.Time   `json:"expires_at,omitzero"`
 	Revoked   bool        `json:"revoked"`
@@ -65,7 +66,7 @@ type tokenReport struct {
 
 func newTokenReport(outpost string, t *api.Token) tokenReport {
 	return tokenReport{
-		ID: t.Id, Outpost: outpost, Role: t.Role, Account: t.Account, ReadOnly: t.ReadOnly, Label: t.Label,
+		ID: t.Id, Outpost: outpost, Role: t.Role, Account: t.Account, ReadOnly: t.ReadOnly, Label: t.Label, Person: t.Person,
 		IssuedAt: optionalTime(t.IssuedAt), ExpiresAt: optionalTime(t.ExpiresAt), Revoked: t.Revoked,
 		Share: token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
 		Bank:  t.Bank, Accounts: t.Accounts, DepositLimit: t.DepositLimitMinor, NetDeposits: t.NetDepositsMinor,
@@ -84,7 +85,8 @@ func (t *tokenReport) deposits() string {
 }
 
 type issueCommand struct {
-	Role           string  `enum:"holder,bank,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor or operator."`
+	Role           string  `enum:"holder,bank,gateway,auditor,upkeep,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor, upkeep or operator."`
+	Person         string  `placeholder:"NAME" help:"Whom an operator's token is for, so that they can ask for and give approvals. It needs the admin folder."`
 	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
 	Accounts       string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
 	Bank           string  `placeholder:"NAME" help:"The bank's name, which is the same at every outpost. By default it keeps the one that it has."`
@@ -111,6 +113,7 @@ Examples:
 	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
 	meridian token issue --role auditor --at luna --expires 30d > auditor.token
 	meridian token issue --role bank --bank ares --at mars --accounts 30000-39999 --deposit-limit 250000.00 --out bank.token
+	meridian token issue --role operator --at mars --person alice --out alice.token
 	meridian token issue --account mars:42 --link
 	meridian token issue --file branch.csv --out tokens.csv`
 }
@@ -141,6 +144,8 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
 	case (c.Role == api.RoleBank) != (c.Accounts != ""), c.Accounts == "" && (c.DepositLimit != nil || c.UnusedAccounts != "" || c.Bank != ""):
 		return usagef("a bank's token needs --role bank and --accounts, such as 30000-39999; no other has --bank, --accounts, --unused-accounts or --deposit-limit")
+	case c.Person != "" && c.Role != api.RoleOperator:
+		return usagef("only an operator's token has --person")
 	case c.File != "":
 		return c.issueFile(ctx, env)
 	case holder && c.Account == "":
@@ -175,7 +180,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(), Link: c.Link, Key: key, Bank: c.Bank, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts, FormerSenders: senders,
+			Share: c.share(), Link: c.Link, Key: key, Bank: c.Bank, Accounts: c.Accounts, DepositLimitMinor: limit, UnusedAccounts: c.UnusedAccounts, FormerSenders: senders, Person: c.Person,
 		})
 		if err != nil {
 			return err

@@ -149,6 +149,9 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 		fmt.Fprintln(rows, "ID\tOUTPOST\tROLE\tACCOUNT\tSTATE\tLABEL")
 		for _, t := range tokens {
 			role, state := cmp.Or(t.Role, nothing), "until "+words.Time(t.ExpiresAt)
+			if t.Person != "" {
+				role += ", " + t.Person
+			}
 			if t.ReadOnly {
 				role += ", read-only"
 			}

@@ -56,8 +56,8 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 	}
 	good := prepare(o, ledger.Request{From: Account(Earth, 1), To: Account(Earth, 2), Amount: 5, Key: "k"})
 	// secondBatch is a good batch, and then one with a byte changed: 1 is its flags, and 3 its row's kind.
-	secondBatch := func(at int, value byte) []byte {
-		command := ledger.Proposals{good, good}.Command(o.Writes, later)
+	secondBatch := func(format ledger.Format, at int, value byte) []byte {
+		command := ledger.Proposals{good, good}.Command(format, later)
 		command[len(command)-good.Size()+at] = value
 		return command
 	}
@@ -73,8 +73,8 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 		"field beside":       control(ledger.Format2, `{"RevokeToken":5,"Unless":1}`),
 		"field within":       control(ledger.Format2, `{"Fork":{"Why":"x","Unless":1}}`),
 		"field in version 1": control(ledger.Format1, `{"RevokeToken":5,"Unless":1}`),
-		"flag":               secondBatch(1, 0x82),
-		"request":            secondBatch(3, 28),
+		"flag":               secondBatch(ledger.Format6, 1, 0x82), // format 7 uses all eight
+		"request":            secondBatch(o.Writes, 3, 28),
 	} {
 		digest, before := o.Digest(), o.BalanceOf(Account(Earth, 1))
 		if err := o.Apply(uint64(len(o.Log)+1), command, nil); !errors.Is(err, disk.ErrVersion) {

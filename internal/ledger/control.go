@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/intake"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/revoking"
 	"meridian.example/meridian/internal/ledger/roster"
@@ -20,7 +21,7 @@ import (
 // ErrControl is the error of an operator's command that the ledger turned down.
 var ErrControl = errors.New("refused")
 
-// Control is an operator's command. Exactly one field besides By, ByLife, Call, KeepIssued and Accepted is set.
+// Control is an operator's command. Exactly one field besides By, ByLife, Call, Act, KeepIssued and Accepted is set.
 type Control struct {
 	By TokenID `json:",omitempty"`
 	// ByLife, from Format4 on, is the life in which By was issued, if By works only while it has a record.
@@ -60,6 +61,10 @@ type Control struct {
 	// NameBank and CloseDay need Format7. NameBank may go with the Part that finishes the bank's draft.
 	NameBank *BankName `json:",omitempty"`
 	CloseDay *DayClose `json:",omitempty"`
+	// Act is set in every command that staff give, from Format7 on.
+	Act *oversight.Act `json:",omitempty"`
+	// Oversee needs Format7.
+	Oversee *oversight.Command `json:",omitempty"`
 
 	// applyPart is Part, decoded.
 	applyPart func(part.Env) error
@@ -90,6 +95,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock
+			defer l.recallRule()
 			return l.restorer.Move(c.Move)
 		})
 	}
@@ -128,6 +134,8 @@ func (l *Ledger) control(c *Control) error {
 		return ErrRevoked
 	case l.keeper.InDoubt() && (c.IssueToken != nil || c.IssueTokens != nil || l.keeper.Keeps(c.By)):
 		refusal = revoking.ErrInDoubt
+	case c.Oversee != nil:
+		refusal = l.oversee(c)
 	case c.CloseDay != nil:
 		refusal = l.closeDay(c.CloseDay)
 	case l.keepsBooks(c):
@@ -183,7 +191,12 @@ func (l *Ledger) logControl(c *command, refusal error) {
 		return
 	}
 	if c.control.LoadContacts == nil && c.control.AdoptContacts == nil {
-		l.log.Info("operator command", "command", string(c.body), "refusal", refusal)
+		text := c.body
+		if shown := *c.control; shown.Act != nil { // the trail has that
+			shown.Act = nil
+			text, _ = json.Marshal(shown)
+		}
+		l.log.Info("operator command", "command", string(text), "refusal", refusal)
 		return
 	}
 	v := l.contacts.Version()
@@ -192,9 +205,13 @@ func (l *Ledger) logControl(c *command, refusal error) {
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
-	body, err := json.Marshal(c)
-	if format < Format7 && (c.Roster != nil && c.Roster.Excuse != nil || c.NameBank != nil || c.CloseDay != nil) {
-		return nil, ErrOldFormat
+	if format < Format7 {
+		if c.Roster != nil && c.Roster.Excuse != nil || c.NameBank != nil || c.CloseDay != nil || c.Oversee != nil || c.IssueToken != nil && c.IssueToken.NeedsFormat7() {
+			return nil, ErrOldFormat
+		}
+		c = new(*c)
+		c.Act = nil
 	}
+	body, err := json.Marshal(c)
 	return append(formats.Header(format, formats.ControlCommand, reading, len(body)), body...), err
 }

@@ -26,6 +26,7 @@
 //	advising   credit advices for an outpost that is far behind
 //	arriving   credits that can be spent as they arrive
 //	recovery   the state of forks and restores: whether the outpost may serve
+//	oversight  the audit trail, and approvals by a second person
 //	revoking   issues and revokes tokens
 //	intake     steps, and taking in what the links brought
 //	streams    the entries that are held, and the final history

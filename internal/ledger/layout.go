@@ -14,7 +14,7 @@ func (c *Config) Layout(file string) disk.Layout {
 	switch name := path.Base(file); path.Dir(file) {
 	case streamsDir, accountsDir, datedDir:
 		return record.Layout(name)
-	case banksDir, detailsDir:
+	case banksDir, detailsDir, trailDir:
 		return pagelog.Layout
 	case historyDir:
 		return history.Layout(name, c.Options.History, len(c.firstNames()))

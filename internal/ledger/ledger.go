@@ -36,6 +36,7 @@ import (
 	"meridian.example/meridian/internal/ledger/managing"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/paying"
 	"meridian.example/meridian/internal/ledger/positions"
@@ -155,6 +156,7 @@ type Ledger struct {
 	releaser  *dating.Releaser
 	keeper    *revoking.Keeper
 	clerk     *enrolling.Clerk
+	overseer  oversight.Overseer
 	upkeep    upkeep
 	debts     paying.Debts
 
@@ -218,6 +220,8 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 		Log: l.log, Format: format, Work: &l.work, Debts: &l.debts, Credit: l.clearer.State,
 		Stamps: stamps, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Recovery: l.recovery,
 	}
+	l.overseer = oversight.Overseer{State: oversight.Part.In(l.parts), Tokens: table}
+	l.batches.Overseer = l.overseer
 	l.batches.KeyLog = banking.KeysPart.In(l.parts)
 	l.clerk = &enrolling.Clerk{Home: c.Home, Roster: m.Roster, Applier: l.batches, Admitted: func() { l.restorer.ReopenUnclaimed() }}
 	l.adviser = &advising.Adviser{
@@ -296,6 +300,9 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
 		return err
 	}
+	if err := l.overseer.Open(l.fs, l.fs.PathJoin(c.Dir, trailDir)); err != nil {
+		return err
+	}
 	if err := l.details.Log.Open(l.fs, l.fs.PathJoin(c.Dir, detailsDir), c.Options.DetailsPages); err != nil {
 		return err
 	}
@@ -333,7 +340,7 @@ func (l *Ledger) closeStores() (err error) {
 	if l.streams.Archive != nil {
 		err = errors.Join(err, l.streams.Archive.Close())
 	}
-	err = errors.Join(err, l.References.Close(), l.tokens.Close(), l.batches.KeyLog.Close(), l.details.Log.Close())
+	err = errors.Join(err, l.References.Close(), l.tokens.Close(), l.batches.KeyLog.Close(), l.overseer.Close(), l.details.Log.Close())
 	return errors.Join(err, l.releaser.Close())
 }
 
@@ -343,7 +350,7 @@ func (l *Ledger) closeStores() (err error) {
 func (l *Ledger) Apply(index uint64, data []byte, tag any) error {
 	proposals, _ := tag.(Proposals)
 	answer, err := l.apply(index, data, proposals)
-	if err = cmp.Or(err, l.tokens.Err()); err != nil {
+	if err = cmp.Or(err, l.tokens.Err(), l.overseer.Err()); err != nil {
 		return fmt.Errorf("apply command %d: %w", index, err)
 	}
 	for _, p := range proposals {
@@ -396,7 +403,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		l.shares.deliveries.Add(int64(len(c.body)))
 		l.work += len(c.body) / bytesPerWork
 	case formats.ControlCommand:
-		answer, err = l.applyControl(index, c.control)
+		answer, err = l.applyOverseen(index, c.control)
 		l.logControl(&c, answer)
 	case formats.TailCommand:
 		l.mu.Lock()

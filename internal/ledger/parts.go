@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/managing"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/positions"
 	"meridian.example/meridian/internal/ledger/roster"
@@ -40,6 +41,7 @@ var parts = []part.Kind{
 	spendable.DuePart,
 	closing.StagedPart,
 	detailing.Part,
+	oversight.Part,
 }
 
 // partEnv is what a part knows while the command at index is applied.

@@ -103,7 +103,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	streams.Settle(l.settled(step))
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
-	keyLog := *l.batches.KeyLog
+	keyLog, trail := *l.batches.KeyLog, l.overseer.Trail
 	syncDetails := l.details.Log.Checkpoint(l.order.Reading)
 	l.mu.Unlock()
 
@@ -116,7 +116,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
-		var files [8][]disk.File
+		var files [9][]disk.File
 		var accounts wire.Stream
 		if accounts, files[7], err = rows.Save(); err != nil { // first, since until then each row that changes is copied
 			return err
@@ -143,7 +143,10 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if files[6], err = syncDetails(); err != nil {
 			return err
 		}
-		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir, accountsDir} {
+		if files[8], err = trail.Sync(); err != nil {
+			return err
+		}
+		for i, dir := range []string{streamsDir, keysDir, historyDir, datedDir, tokensDir, banksDir, detailsDir, accountsDir, trailDir} {
 			for _, f := range files[i] {
 				f.Name = path.Join(dir, f.Name)
 				snapshot.Files = append(snapshot.Files, f)

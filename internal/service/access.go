@@ -14,23 +14,31 @@ type access struct {
 	allows func(*token.Claims) bool
 	needs  string // who that is, in words
 	class  admission.Class
+	// ordinary says that the call is any payer's, so that only an operator's goes into the audit trail.
+	ordinary bool
 }
 
 func anyone(*token.Claims) bool { return true }
 
 var (
-	linkBearer     = access{anyone, "", admission.Payment}
-	payer          = access{(*token.Claims).Pays, "a token that may pay", admission.Payment}
-	reader         = access{anyone, "", admission.Read}
-	readerStream   = access{anyone, "", admission.Stream}
-	anyoneUrgent   = access{anyone, "", admission.Urgent}
-	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", admission.Read}
-	auditorStream  = access{auditor.allows, auditor.needs, admission.Stream}
-	auditorOrBank  = access{func(c *token.Claims) bool { return c.Audits() || c.Role == token.Bank }, "an auditor's, operator's or bank's token", admission.Read}
-	operator       = access{(*token.Claims).Operates, "an operator's token", admission.Urgent}
-	operatorRead   = access{operator.allows, operator.needs, admission.Read}
-	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", admission.Urgent}
-	managerPayment = access{manager.allows, manager.needs, admission.Payment}
+	linkBearer     = access{anyone, "", admission.Payment, false}
+	payer          = access{(*token.Claims).Pays, "a token that may pay", admission.Payment, true}
+	anyoneRead     = access{anyone, "", admission.Read, false}
+	reader         = access{func(c *token.Claims) bool { return c.Role != token.Upkeep }, "a token that may read accounts", admission.Read, false}
+	readerStream   = access{reader.allows, reader.needs, admission.Stream, false}
+	anyoneUrgent   = access{anyone, "", admission.Urgent, false}
+	auditor        = access{(*token.Claims).Audits, "an auditor's or operator's token", admission.Read, false}
+	auditorStream  = access{auditor.allows, auditor.needs, admission.Stream, false}
+	operator       = access{(*token.Claims).Operates, "an operator's token", admission.Urgent, false}
+	operatorRead   = access{operator.allows, operator.needs, admission.Read, false}
+	manager        = access{(*token.Claims).Manages, "an operator's or bank's token", admission.Urgent, false}
+	managerPayment = access{manager.allows, manager.needs, admission.Payment, false}
+	keeper         = access{(*token.Claims).Maintains, "an operator's or upkeep token", admission.Urgent, false}
+	keeperRead     = access{keeper.allows, keeper.needs, admission.Read, false}
+	revoker        = access{func(c *token.Claims) bool { return c.Manages() || c.Maintains() }, "an operator's, bank's or upkeep token", admission.Urgent, false}
+	planReader     = access{func(c *token.Claims) bool { return c.Audits() || c.Maintains() }, "an auditor's, operator's or upkeep token", admission.Read, false}
+	keyHolder      = access{func(c *token.Claims) bool { return c.Operates() && c.Direct }, "a replica's own token", admission.Urgent, false}
+	auditorOrBank  = access{func(c *token.Claims) bool { return c.Audits() || c.Role == token.Bank }, "an auditor's, operator's or bank's token", admission.Read, false}
 )
 
 var accessByProcedure = map[string]access{
@@ -49,8 +57,8 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFindPaymentsProcedure:      reader,
 	apiconnect.LedgerFindReferenceProcedure:     reader,
 	apiconnect.LedgerGetReceiptProcedure:        reader,
-	apiconnect.LedgerGetCheckpointProcedure:     reader,
-	apiconnect.LedgerGetReceiptKeysProcedure:    reader,
+	apiconnect.LedgerGetCheckpointProcedure:     anyoneRead,
+	apiconnect.LedgerGetReceiptKeysProcedure:    anyoneRead,
 	apiconnect.LedgerGetBalanceProcedure:        reader,
 	apiconnect.LedgerListHoldsProcedure:         reader,
 	apiconnect.LedgerGetStatementProcedure:      reader,
@@ -64,7 +72,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerGetSettlementProcedure:     auditor,
 	apiconnect.LedgerGetBankSettlementProcedure: auditorOrBank,
 	apiconnect.LedgerCloseDayProcedure:          operator,
-	apiconnect.LedgerListDaysProcedure:          reader,
+	apiconnect.LedgerListDaysProcedure:          anyoneRead,
 	apiconnect.LedgerOpenAccountProcedure:       managerPayment,
 	apiconnect.LedgerOpenAccountsProcedure:      managerPayment,
 	apiconnect.LedgerDepositProcedure:           managerPayment,
@@ -76,30 +84,36 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerUnfreezeProcedure:          manager,
 	apiconnect.LedgerIssueTokenProcedure:        manager,
 	apiconnect.LedgerIssueTokensProcedure:       managerPayment,
-	apiconnect.LedgerListTokensProcedure:        manager,
-	apiconnect.LedgerRevokeTokenProcedure:       manager,
+	apiconnect.LedgerListTokensProcedure:        revoker,
+	apiconnect.LedgerRevokeTokenProcedure:       revoker,
 	apiconnect.LedgerSignInProcedure:            linkBearer,
-	apiconnect.LedgerPlanConjunctionProcedure:   operator,
-	apiconnect.LedgerListConjunctionsProcedure:  reader,
-	apiconnect.LedgerCancelConjunctionProcedure: operator,
-	apiconnect.LedgerLoadContactsProcedure:      operator,
-	apiconnect.LedgerPreviewContactsProcedure:   operator,
-	apiconnect.LedgerClearContactsProcedure:     operator,
-	apiconnect.LedgerGetContactsProcedure:       auditor,
+	apiconnect.LedgerSetFourEyesProcedure:       operator,
+	apiconnect.LedgerListApprovalsProcedure:     auditor,
+	apiconnect.LedgerApproveProcedure:           operator,
+	apiconnect.LedgerDeclineProcedure:           operator,
+	apiconnect.LedgerGetAuditTrailProcedure:     auditor,
+	apiconnect.LedgerRecordUpkeepProcedure:      keyHolder,
+	apiconnect.LedgerPlanConjunctionProcedure:   keeper,
+	apiconnect.LedgerListConjunctionsProcedure:  anyoneRead,
+	apiconnect.LedgerCancelConjunctionProcedure: keeper,
+	apiconnect.LedgerLoadContactsProcedure:      keeper,
+	apiconnect.LedgerPreviewContactsProcedure:   keeper,
+	apiconnect.LedgerClearContactsProcedure:     keeper,
+	apiconnect.LedgerGetContactsProcedure:       planReader,
 	apiconnect.LedgerSetCreditProcedure:         operator,
-	apiconnect.LedgerGetCreditProcedure:         reader,
-	apiconnect.LedgerSetLeadProcedure:           operator,
-	apiconnect.LedgerAcceptClockProcedure:       operator,
-	apiconnect.LedgerGetRosterProcedure:         operator,
+	apiconnect.LedgerGetCreditProcedure:         anyoneRead,
+	apiconnect.LedgerSetLeadProcedure:           keeper,
+	apiconnect.LedgerAcceptClockProcedure:       keeper,
+	apiconnect.LedgerGetRosterProcedure:         keeper,
 	apiconnect.LedgerAddOutpostProcedure:        operator,
 	apiconnect.LedgerMoveOutpostProcedure:       operator,
 	apiconnect.LedgerExcuseOutpostProcedure:     operator,
 	apiconnect.LedgerRetireOutpostProcedure:     operator,
-	apiconnect.LedgerRotateKeysProcedure:        operator,
-	apiconnect.LedgerSetReplicasProcedure:       operator,
-	apiconnect.LedgerTakeOverProcedure:          operator,
-	apiconnect.LedgerVouchProcedure:             operator,
-	apiconnect.LedgerGetStatusProcedure:         reader,
+	apiconnect.LedgerRotateKeysProcedure:        keeper,
+	apiconnect.LedgerSetReplicasProcedure:       keeper,
+	apiconnect.LedgerTakeOverProcedure:          keeper,
+	apiconnect.LedgerVouchProcedure:             keeper,
+	apiconnect.LedgerGetStatusProcedure:         anyoneRead,
 	apiconnect.LedgerLocateProcedure:            anyoneUrgent,
 }
 
@@ -110,7 +124,7 @@ func accessOf(pattern string) access {
 	}
 	// Reflection, and the handler that tells a caller that it has misspelt a method.
 	if strings.HasPrefix(pattern, "/grpc.reflection.") || strings.HasSuffix(pattern, "/") {
-		return reader
+		return anyoneRead
 	}
 	return operatorRead
 }

@@ -62,33 +62,8 @@ func reasonOf(err error) string {
 	return err.Error()
 }
 
-func TestEveryCallWithEveryToken(t *testing.T) {
-	t.Parallel()
-	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
-	operator := n.Client(0, 0, client.Config{})
-	paid := rig.Must(operator.Pay(rig.Context(t), payment("first")))(t)
-	// The token "other" is that of the hold's payee, who may end it, and of the sale's payer, who may not refund it.
-	held := rig.Must(operator.PlaceHold(rig.Context(t), &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
-	sale := rig.Must(operator.Pay(rig.Context(t), &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
-	revoked := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
-	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: revoked.Token.Id}))(t)
-	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
-
-	own, other := entry.NewAccount(0, 1), entry.NewAccount(0, 3)
-	callers := []struct{ name, secret, denial string }{
-		{"none", "", api.ReasonNoToken},
-		{"nonsense", "nonsense", api.ReasonBadToken},
-		{"expired", n.Mint(token.Claims{Role: token.Operator, Expires: time.Now().Add(-time.Second)}), api.ReasonTokenExpired},
-		{"revoked", revoked.Secret, api.ReasonTokenRevoked},
-		{"foreign", n.Mint(token.Claims{Role: token.Operator, Home: 1}), api.ReasonBadToken},
-		{"link", n.Mint(token.Claims{Role: token.Operator, Link: true}), api.ReasonBadToken},
-		{"other", n.Mint(token.Claims{Role: token.Holder, Account: other}), api.ReasonForbidden},
-		{"read-only", n.Mint(token.Claims{Role: token.Holder, Account: own, ReadOnly: true}), api.ReasonForbidden},
-		{"holder", n.Mint(token.Claims{Role: token.Holder, Account: own}), api.ReasonForbidden},
-		{"gateway", n.Mint(token.Claims{Role: token.Gateway}), api.ReasonForbidden},
-		{"auditor", n.Mint(token.Claims{Role: token.Auditor}), api.ReasonForbidden},
-		{"operator", n.Mint(token.Claims{Role: token.Operator}), api.ReasonForbidden},
-	}
+// everyCall says which tokens may make each call, apart from upkeep tokens and banks', and gives a request for it.
+func everyCall(held, sale *api.Answer) map[protoreflect.Name]struct{ allowed, body string } {
 	const (
 		operators = "operator"
 		auditors  = "auditor operator"
@@ -98,7 +73,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		pay       = `{"key":"KEY","from":"earth-1:1","to":"earth-1:2","amount_minor":1}`
 		account   = `{"account":"earth-1:1"}`
 	)
-	calls := map[protoreflect.Name]struct{ allowed, body string }{
+	return map[protoreflect.Name]struct{ allowed, body string }{
 		"Pay":               {payers, pay},
 		"PayBatch":          {payers, `{"payments":[` + pay + `]}`},
 		"PayDated":          {payers, `{"release_after":"60s","payment":` + pay + `}`},
@@ -144,6 +119,12 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"SignIn":            {"link", `{}`},
 		"ListTokens":        {operators, `{}`},
 		"RevokeToken":       {operators, `{"id":"0000000000000001"}`},
+		"SetFourEyes":       {operators, `{"key":"KEY","required":true}`},
+		"ListApprovals":     {auditors, `{}`},
+		"Approve":           {operators, `{"id":"0000000000000001"}`},
+		"Decline":           {operators, `{"id":"0000000000000001"}`},
+		"GetAuditTrail":     {auditors, `{}`},
+		"RecordUpkeep":      {"", `{}`},
 		"PlanConjunction":   {operators, `{"start":"2200-01-01T00:00:00Z","duration":"3600s"}`},
 		"ListConjunctions":  {everyone, `{}`},
 		"CancelConjunction": {operators, `{"id":1}`},
@@ -167,10 +148,46 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"GetStatus":         {everyone, `{}`},
 		"Locate":            {everyone, `{}`},
 	}
+}
+
+// upkeepCalls is all that an upkeep token may do.
+const upkeepCalls = `ListTokens RevokeToken PlanConjunction ListConjunctions CancelConjunction LoadContacts PreviewContacts ClearContacts GetContacts
+	GetCheckpoint GetReceiptKeys ListDays GetCredit SetLead AcceptClock RotateKeys GetRoster SetReplicas TakeOver Vouch GetStatus Locate`
+
+func TestEveryCallWithEveryToken(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
+	operator := n.Client(0, 0, client.Config{})
+	paid := rig.Must(operator.Pay(rig.Context(t), payment("first")))(t)
+	// The token "other" is that of the hold's payee, who may end it, and of the sale's payer, who may not refund it.
+	held := rig.Must(operator.PlaceHold(rig.Context(t), &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
+	sale := rig.Must(operator.Pay(rig.Context(t), &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
+	revoked := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
+	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: revoked.Token.Id}))(t)
+	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
+
+	own, other := entry.NewAccount(0, 1), entry.NewAccount(0, 3)
+	callers := []struct{ name, secret, denial string }{
+		{"none", "", api.ReasonNoToken},
+		{"nonsense", "nonsense", api.ReasonBadToken},
+		{"expired", n.Mint(token.Claims{Role: token.Operator, Expires: time.Now().Add(-time.Second)}), api.ReasonTokenExpired},
+		{"revoked", revoked.Secret, api.ReasonTokenRevoked},
+		{"foreign", n.Mint(token.Claims{Role: token.Operator, Home: 1}), api.ReasonBadToken},
+		{"link", n.Mint(token.Claims{Role: token.Operator, Link: true}), api.ReasonBadToken},
+		{"other", n.Mint(token.Claims{Role: token.Holder, Account: other}), api.ReasonForbidden},
+		{"read-only", n.Mint(token.Claims{Role: token.Holder, Account: own, ReadOnly: true}), api.ReasonForbidden},
+		{"holder", n.Mint(token.Claims{Role: token.Holder, Account: own}), api.ReasonForbidden},
+		{"gateway", n.Mint(token.Claims{Role: token.Gateway}), api.ReasonForbidden},
+		{"auditor", n.Mint(token.Claims{Role: token.Auditor}), api.ReasonForbidden},
+		{"upkeep", rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleUpkeep}))(t).Secret, api.ReasonForbidden},
+		{"operator", n.Mint(token.Claims{Role: token.Operator}), api.ReasonForbidden},
+	}
+	calls := everyCall(held, sale)
 	// These are sent empty, since they would change the network under the other calls.
 	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed, "ExcuseOutpost": api.ReasonMalformed}
 	// This outpost has no vault and hears no other. TestWhoGetsAReceipt has the rest.
 	onceAllowed["GetReceipt"], onceAllowed["GetCheckpoint"] = api.ReasonOneCopy, api.ReasonOneCopy
+	onceAllowed["Approve"], onceAllowed["Decline"], onceAllowed["SetFourEyes"] = api.ReasonRejected, api.ReasonRejected, api.ReasonForbidden // the token names no person
 	// A read makes sure that the replica has applied the revocation.
 	rig.Must(n.Client(0, 1, client.Config{Pinned: true}).GetHash(rig.Context(t), &api.GetHashRequest{}))(t)
 	c := grpcClient(t, n.Address(0, 1))
@@ -183,7 +200,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		}
 		for _, caller := range callers {
 			want := caller.denial
-			if slices.Contains(strings.Fields(call.allowed), caller.name) {
+			if slices.Contains(strings.Fields(call.allowed), caller.name) || caller.name == "upkeep" && slices.Contains(strings.Fields(upkeepCalls), string(method.Name())) {
 				want = onceAllowed[method.Name()]
 			}
 			body := strings.ReplaceAll(call.body, "KEY", fmt.Sprint(method.Name(), caller.name))

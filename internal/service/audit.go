@@ -63,7 +63,7 @@ func onlyLooks(pattern string, a access) bool {
 
 // auditUse logs that an operator's token makes some call, about once a minute while it does.
 func (s *auditLog) auditUse(who *caller, pattern string) {
-	if who.Operates() && s.uses.first(use{who.ID, pattern}) {
+	if who.Maintains() && s.uses.first(use{who.ID, pattern}) {
 		s.log.Info("operator call", "call", path.Base(pattern), "token", who.ID.String())
 	}
 }

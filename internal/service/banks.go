@@ -29,13 +29,13 @@ func (c *caller) mayIssue(claims *token.Claims) error {
 
 // oversees reports whether the caller may list and revoke a token.
 func (c *caller) oversees(t *ledger.Token) bool {
-	return c.Operates() || t.ID == c.tokenID() || t.Role == api.RoleHolder && c.May(token.Manage, t.Account)
+	return c.Maintains() || t.ID == c.tokenID() || t.Role == api.RoleHolder && c.May(token.Manage, t.Account)
 }
 
 // checkOverseen gives the same error for another bank's token as for none.
 func (s *tokenCalls) checkOverseen(ctx context.Context, id token.ID) error {
 	who := callerOf(ctx)
-	if who.Operates() {
+	if who.Maintains() {
 		return nil
 	}
 	_, err := inspect(ctx, s.reading, func(l *ledger.Ledger) (none struct{}, _ error) {

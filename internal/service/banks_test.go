@@ -97,7 +97,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 		"ReturnPaymentRequest.reason":  `"AC06"`,
 		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "", "GetCheckpointRequest.wait": `"0s"`,
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),
-		"IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",
+		"AuditTrailRequest.since": "", "IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",
 	}
 	// These take away what a request can be refused for, so that only its answer can keep the banks apart.
 	vague := map[string]string{

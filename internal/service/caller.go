@@ -15,6 +15,8 @@ type caller struct {
 	// caughtUp says that the replica has all that was acknowledged before the call began. behind is why it failed to get there.
 	caughtUp bool
 	behind   *rpc.Problem
+	// overseen is nil for an ordinary payer's call.
+	overseen *overseen
 }
 
 // bearer is how a request showed its token.

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -41,6 +42,7 @@ var reasons = []struct {
 	{replica.ErrRestored, api.ReasonTooLate},
 	{replica.ErrUnavailable, api.ReasonNoMajority},
 	{ledger.ErrRevoked, api.ReasonTokenRevoked},
+	{oversight.ErrNeedsPerson, api.ReasonForbidden},
 	{ledger.ErrBadBatch, api.ReasonMalformed},
 	{ledger.ErrBadCursor, api.ReasonMalformed},
 	{ledger.ErrBackwards, api.ReasonMalformed},

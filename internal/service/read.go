@@ -143,6 +143,10 @@ func measurePage(result any) (count int, bytes int64) {
 		return 0, int64(len(page.Flows)+len(page.Banks)) * admission.ContactBytes
 	case *api.ListTokensResponse:
 		return 0, int64(len(page.GetTokens())) * admission.PageRowBytes
+	case *api.AuditTrail:
+		return 0, int64(len(page.GetRecords()))*admission.PageRowBytes + textCopies*int64(page.SizeVT())
+	case *api.ApprovalList:
+		return 0, textCopies * int64(page.SizeVT())
 	case *api.LookUpKeysResponse:
 		return 0, int64(len(page.GetResults()))*admission.PageRowBytes + textCopies*int64(page.SizeVT())
 	}

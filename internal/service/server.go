@@ -119,12 +119,13 @@ const (
 
 // local is the replica that is being served, which every part of the server may use.
 type local struct {
-	node     Node
-	net      func() *network.Network // as the roster now has it
-	home     entry.Outpost
-	slot     network.Slot
-	log      *slog.Logger
-	stopping <-chan struct{}
+	// node gives each command the act of its call. unwatched is for the commands that are no caller's.
+	node, unwatched Node
+	net             func() *network.Network // as the roster now has it
+	home            entry.Outpost
+	slot            network.Slot
+	log             *slog.Logger
+	stopping        <-chan struct{}
 }
 
 // handlers implements the API. Each group has only the parts that it needs.
@@ -136,6 +137,8 @@ type handlers struct {
 	*dayCalls
 	*statusCalls
 	*receiptCalls
+	*approvals
+	*trailCalls
 }
 
 // service is the parts that stand between a request and its handler.
@@ -193,7 +196,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
 	here := &local{
-		node: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), stopping: ctx.Done(),
+		node: overseenNode{config.Node}, unwatched: config.Node, net: config.Node.Network, home: r.Home, slot: r.Slot, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), stopping: ctx.Done(),
 	}
 	s := &service{local: here, peers: &peers{local: here}, audits: &auditLog{local: here}, shares: admission.New(config.Memory, files, r.Outpost().Listed().Count())}
 	if sockets, few := s.shares.Sockets(); few {
@@ -216,12 +219,14 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		&dayCalls{here, s.reading, s.writing, words},
 		&statusCalls{here, s.peers, s.shares},
 		&receiptCalls{here, s.reading},
+		&approvals{here, s.verifier, s.reading, s.writing},
+		&trailCalls{here, s.reading, s.peers, r},
 	}
 	return s, nil
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.failures.explain, s.writing.forwardIfPaused)
+	calls := connect.NewServer(s.failures.explain, s.writing.forwardIfPaused, s.handlers.oversee, s.handlers.recordLocal)
 	apiconnect.RegisterLedgerHandler(calls, s.handlers)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
@@ -239,12 +244,12 @@ func (s *service) routes(console http.Handler) http.Handler {
 	mux.Handle(healthPath+"Watch", s.health.watching(health))
 	mux.Handle("GET /metrics", s.shares.WithoutToken(s.metrics))
 
-	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.guarded(pattern, operatorRead, h)) }
-	forOperators("/debug/pprof/", s.reading.confirmingToken(pprof.Index))
-	forOperators("/debug/pprof/profile", s.reading.confirmingToken(pprof.Profile))
-	forOperators("/debug/pprof/trace", s.reading.confirmingToken(pprof.Trace))
+	forUpkeep := func(pattern string, h http.Handler) { mux.Handle(pattern, s.guarded(pattern, keeperRead, h)) }
+	forUpkeep("/debug/pprof/", s.reading.confirmingToken(pprof.Index))
+	forUpkeep("/debug/pprof/profile", s.reading.confirmingToken(pprof.Profile))
+	forUpkeep("/debug/pprof/trace", s.reading.confirmingToken(pprof.Trace))
 	if console != nil {
-		forOperators(ConsoleOperatorPath, console)
+		mux.Handle(ConsoleOperatorPath, s.guarded(ConsoleOperatorPath, operatorRead, console))
 		mux.Handle(ConsoleSignedInPath, s.guarded(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
 		mux.Handle("/", s.shares.WithoutToken(console))
 	}

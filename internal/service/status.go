@@ -51,7 +51,7 @@ func (s *statusCalls) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*
 	for _, r := range status.Replicas {
 		r.Api = s.peers.peer(network.SlotNumbered(r.Number)).Address
 	}
-	if !callerOf(ctx).Audits() { // details name other customers' accounts, sums and the operator's folders
+	if who := callerOf(ctx); !who.Audits() && !who.Maintains() { // details name other customers' accounts, sums and the operator's folders
 		for _, o := range status.Outposts {
 			for _, alarm := range o.Alarms {
 				alarm.Detail = ""

@@ -35,6 +35,9 @@ func keyedText(in *api.IssueTokenRequest, claims *token.Claims) []byte {
 	if in.Bank != "" {
 		request = fmt.Appendf(request, " bank %q", in.Bank)
 	}
+	if claims.Person != "" {
+		request = fmt.Appendf(request, " person %q", claims.Person)
+	}
 	if in.Link {
 		request = append(request, " link"...)
 	}

@@ -110,6 +110,14 @@ func (s *tokenCalls) newToken(ctx context.Context, in *api.IssueTokenRequest, fr
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
 	claims.Recorded, claims.Life, claims.Link = true, from.life, in.Link
+	switch who := callerOf(ctx); {
+	case who.Direct:
+		claims.Person = in.Person
+	case in.Person != "" && in.Person != who.Person:
+		return none, nil, rpc.Problemf(api.ReasonForbidden, "only the admin folder can name a person, since whoever issues a token sees its secret")
+	case claims.Operates():
+		claims.Person = who.Person
+	}
 	if in.Share != nil {
 		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
 	}
@@ -129,7 +137,7 @@ func (s *tokenCalls) newToken(ctx context.Context, in *api.IssueTokenRequest, fr
 		return none, nil, malformed("%v", err)
 	}
 	return claims, &ledger.Token{
-		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts, Issuer: from.issuer,
+		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly, Accounts: claims.Bank.Accounts, Issuer: from.issuer, Person: claims.Person,
 		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond, Generation: claims.Generation,
 	}, nil
 }
@@ -182,7 +190,7 @@ func (s *tokenCalls) recordCaller(ctx context.Context) error {
 		_, record.Generation = s.verifier.tokens.Generations()
 		record.ByAdmin = false
 	}
-	return s.node.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
+	return s.unwatched.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
 }
 
 // checkOpen insists that a token's account, if it has one, is open. A token for
@@ -210,7 +218,7 @@ func unlessUnread(l *ledger.Ledger, verdict error) error {
 func (s *tokenCalls) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
 		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net().FormatAccount(t.Account), ReadOnly: t.ReadOnly, Accounts: t.Accounts.String(),
-		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.verifier.hasEnded(t),
+		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: s.verifier.hasEnded(t), Person: t.Person,
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
 	if share := claims.Answers(); share != (token.Share{}) {

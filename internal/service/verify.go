@@ -211,7 +211,7 @@ func (o *onRecord) check(c *token.Claims, known revocations) *rpc.Problem {
 		return errNoLeader
 	}
 	issued := found && r.Generation <= c.Generation && r.IssuedHere() && !c.Direct
-	if !issued || r.Role != string(c.Role) || r.Account != c.Account || r.ReadOnly != c.ReadOnly || !r.Expires.Equal(c.Expires) ||
+	if !issued || r.Role != string(c.Role) || r.Account != c.Account || r.ReadOnly != c.ReadOnly || r.Person != c.Person || !r.Expires.Equal(c.Expires) ||
 		(token.Share{Burst: r.Burst, PerSecond: r.PerSecond}) != c.Share || r.Accounts.String() != c.Bank.Accounts.String() {
 		return errNotOnRecord
 	}

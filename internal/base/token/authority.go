@@ -62,6 +62,7 @@ type payload struct {
 	Role       Role               `json:"role"`
 	Bank       entry.Bank         `json:"bank,omitzero"`
 	ReadOnly   bool               `json:"ro,omitempty"`
+	Person     string             `json:"person,omitempty"`
 	Share      Share              `json:"share,omitzero"`
 	Recorded   bool               `json:"rec,omitempty"`
 	Life       entry.Incarnation  `json:"life,omitempty"`
@@ -71,7 +72,7 @@ type payload struct {
 
 // claims gives those that need no parsing.
 func (p *payload) claims() *Claims {
-	return &Claims{Role: p.Role, Bank: p.Bank, ReadOnly: p.ReadOnly, Share: p.Share, Recorded: p.Recorded, Life: p.Life, Direct: p.Direct, Link: p.Version == linkVersion, Generation: p.Generation}
+	return &Claims{Role: p.Role, Bank: p.Bank, ReadOnly: p.ReadOnly, Person: p.Person, Share: p.Share, Recorded: p.Recorded, Life: p.Life, Direct: p.Direct, Link: p.Version == linkVersion, Generation: p.Generation}
 }
 
 // Issue signs a token with the claims c, and returns its text and its full claims. It ignores
@@ -116,6 +117,7 @@ func sign(net *network.Network, c Claims, method jwt.SigningMethod, key any) (st
 		Role:       c.Role,
 		Bank:       c.Bank,
 		ReadOnly:   c.ReadOnly,
+		Person:     c.Person,
 		Share:      c.Share,
 		Recorded:   c.Recorded,
 		Life:       c.Life,

@@ -17,6 +17,18 @@ type Tally struct {
 // With adds a revocation.
 func (t Tally) With(id ID) Tally { return Tally{t.Life, t.Count + 1, t.Sum + uint64(id)} }
 
+// switchesShift is where Count keeps how often the rule of four eyes has been switched. Outposts of format 6 remember that too, without knowing it.
+const switchesShift = 40
+
+// Switches is how often the rule has been turned on or off, so it is odd while the rule is on.
+func (t Tally) Switches() uint64 { return t.Count >> switchesShift }
+
+// WithSwitches gives t with another such count.
+func (t Tally) WithSwitches(n uint64) Tally {
+	t.Count = t.Count&(1<<switchesShift-1) | n<<switchesShift
+	return t
+}
+
 // Adds reports whether t, which is the newer, tells of anything that old doesn't.
 func (t Tally) Adds(old Tally) bool {
 	return t.Count > 0 && (t.Life != old.Life || t.Count > old.Count)
@@ -27,6 +39,7 @@ const maxSearched = 20
 
 // Includes reports whether every revocation of other is known to be in t, or else in a list of further ones.
 func (t Tally) Includes(other Tally, further []ID) bool {
+	t, other = t.WithSwitches(0), other.WithSwitches(0)
 	return !other.Adds(t) || t.growsInto(other, further)
 }
 

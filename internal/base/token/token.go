@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 	Gateway  Role = api.RoleGateway  // does so for every account of the outpost
 	Bank     Role = api.RoleBank     // pays from, reads and manages the accounts in some ranges
 	Auditor  Role = api.RoleAuditor  // reads everything
+	Upkeep   Role = api.RoleUpkeep   // keeps the outpost running, and can neither read nor move money
 	Operator Role = api.RoleOperator // does everything
 )
 
@@ -71,8 +73,11 @@ type Claims struct {
 	Account  entry.Account // a holder's
 	Bank     entry.Bank    // a bank's
 	ReadOnly bool          // a holder who may not pay
-	Expires  time.Time     // a whole second
-	Share    Share         // zero unless an operator set one
+	// Person is whom an operator's token belongs to (R33). Only a folder that has the outpost's key can
+	// name one. A token that an operator issues is that operator's too, since they have seen its secret.
+	Person  string
+	Expires time.Time // a whole second
+	Share   Share     // zero unless an operator set one
 	// Recorded says that the outpost issued the token, and so made a record of it. Life is the
 	// outpost's incarnation at that time, which is 0 before any restore.
 	Recorded bool
@@ -119,6 +124,9 @@ func (c *Claims) Answers() Share {
 	return c.Share
 }
 
+// personPattern leaves no two names that look alike but for their case or their script.
+var personPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._@-]{0,63}$`)
+
 func (c *Claims) check() error {
 	if s := c.Share; s != (Share{}) && (min(s.Burst, s.PerSecond) == 0 || max(s.Burst, s.PerSecond) > MaxShare) {
 		return fmt.Errorf("a share's burst and its payments a second are each from 1 to %d", MaxShare)
@@ -126,29 +134,35 @@ func (c *Claims) check() error {
 	if isBank := c.Role == Bank; isBank == c.Bank.Accounts.Empty() || isBank == (c.Bank.ID == 0) {
 		return errors.New("a bank's token has ranges of accounts, and no other does")
 	}
+	if c.Person != "" && (c.Role != Operator || !personPattern.MatchString(c.Person)) {
+		return errors.New("only an operator's token names a person, in up to 64 lower-case ASCII letters, digits and . _ @ -")
+	}
 	switch c.Role {
 	case Holder:
 		if c.Account.None() || c.Account.Home() != c.Home {
 			return errors.New("a holder's token needs an account at this outpost")
 		}
-	case Bank, Gateway, Auditor, Operator:
+	case Bank, Gateway, Auditor, Upkeep, Operator:
 		if !c.Account.None() || c.ReadOnly {
 			return errors.New("only a holder's token names an account or is read-only")
 		}
 	default:
-		return fmt.Errorf("there is no role %q; choose holder, bank, gateway, auditor or operator", c.Role)
+		return fmt.Errorf("there is no role %q; choose holder, bank, gateway, auditor, upkeep or operator", c.Role)
 	}
 	return nil
 }
 
 // Pays reports whether the token may pay from any account at all.
-func (c *Claims) Pays() bool { return c.Role != Auditor && !c.ReadOnly }
+func (c *Claims) Pays() bool { return c.Role != Auditor && c.Role != Upkeep && !c.ReadOnly }
 
 // Audits reports whether the token may read the whole history.
 func (c *Claims) Audits() bool { return c.Role == Auditor || c.Role == Operator }
 
 // Operates reports whether the token may change accounts, tokens and the outpost itself.
 func (c *Claims) Operates() bool { return c.Role == Operator }
+
+// Maintains reports whether the token may do the outpost's upkeep.
+func (c *Claims) Maintains() bool { return c.Role == Operator || c.Role == Upkeep }
 
 // Manages reports whether the token may open, fund or change any account at all.
 func (c *Claims) Manages() bool { return c.Role == Operator || c.Role == Bank }
@@ -193,6 +207,8 @@ func (c *Claims) Accounts() entry.AccountRanges {
 		return entry.RangesOf(entry.AccountRange{First: c.Account.Number(), Last: c.Account.Number()})
 	case Bank:
 		return c.Bank.Accounts
+	case Upkeep:
+		return entry.AccountRanges{}
 	default:
 		return entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber})
 	}

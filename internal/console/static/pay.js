@@ -23,7 +23,7 @@ const RELOADED = {
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
 
-export const onlyReads = ({ role, ro }) => role === "auditor" || Boolean(ro);
+export const onlyReads = ({ role, ro }) => role === "auditor" || role === "upkeep" || Boolean(ro);
 
 export class PayForm {
   #session;

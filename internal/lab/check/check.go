@@ -55,6 +55,8 @@ const (
 	RulePosition     Rule = "position"        // each bank's flows and position are what the history adds up to, and the nets add up to zero
 	RuleDay          Rule = "day"             // days are numbered in order, book every entry once, never change, and open as the last one closed
 	RuleReceipt      Rule = "receipt"         // what an outpost has signed outlasts the loss of any one outpost's disks
+	RuleFourEyes     Rule = "four-eyes"       // under the rule an operator acts only once another person has approved just that request, in time and since the last restore, and then once
+	RuleTrail        Rule = "trail"           // the audit trail has each of an operator's changes once, with its token and its approver
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

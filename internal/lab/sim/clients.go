@@ -31,6 +31,7 @@ type clients struct {
 	// These count the answers that came after spending on an advice, and the reads that showed one.
 	spentAhead, readAhead int
 	banks                 []*bankClient
+	staff                 []*staff
 	// booksClosed says that the banks close no more days, and keep their names.
 	booksClosed bool
 	longTexts   bool

@@ -43,6 +43,8 @@ type Variant struct {
 	Dated bool
 	// Banks gives each outpost of a storm a bank.
 	Banks bool
+	// Staff gives each one operators, who need each other's approval for some of the time.
+	Staff bool
 	// Shops has them place and end holds, refund, cancel keys, and close, rename and limit accounts.
 	Shops bool
 	// Scheme, beside Shops, has banks and operators freeze accounts and return their credits.

@@ -69,6 +69,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if v.Banks {
 		w.AddBanks(false)
 	}
+	if v.Staff {
+		w.AddStaff(false)
+	}
 	if v.Cold {
 		w.makeFilesCold(pick[int64](sim, 4<<10, 32<<10, 0))
 	}

@@ -123,6 +123,7 @@ func (w *World) Finish() entry.Hash {
 	w.Heal()
 	w.supervised = true
 	w.Sim.After(time.Second, func() { w.supervised = false })
+	w.settleStaff()
 	w.Converge()
 	for home := range w.Vaults {
 		if !w.stopped.Has(entry.Outpost(home)) {

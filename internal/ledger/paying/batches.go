@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/ledger/streams"
@@ -36,6 +37,7 @@ type Applier struct {
 	Debts    *Debts
 	KeyLog   *banking.KeyLog
 	Credit   *arriving.State
+	Overseer oversight.Overseer
 	Work     *int
 	// Find gives the entry that a request names, or the zero Entry, and whether its payee here can spend it.
 	Find func(entry.ID) (_ entry.Entry, spendable bool, _ error)
@@ -64,9 +66,17 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 	t := &ba.scratch
 	for i := range batches {
 		t.batch, t.operated = &batches[i], false
-		if err := ba.turnAway(t.batch); err != nil {
+		var under *oversight.Request
+		refusal := ba.turnAway(t.batch)
+		if refusal == nil && t.batch.Act != nil {
+			var err error
+			if under, refusal, err = ba.permit(t.batch); err != nil {
+				return err
+			}
+		}
+		if refusal != nil {
 			if proposals != nil {
-				proposals[i].Err = err
+				proposals[i].Err = refusal
 			}
 			continue
 		}
@@ -76,6 +86,9 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 		ba.Keys.Answered(t.answers)
 		if err := ba.logKeys(t.batch, t.answers); err != nil {
 			return err
+		}
+		if t.batch.Act != nil {
+			ba.record(t.batch, under, t.answers)
 		}
 		if t.operated {
 			ba.audit(t.batch, t.answers)

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -30,6 +31,7 @@ type LoggedBatch struct {
 	Atomic, RowKeys bool
 	AnyPayer        bool
 	Bank            entry.Bank
+	Act             *oversight.Act
 	NeedsV5         bool // some row has a release time, or is not Plain
 	Detailed        bool // some row has details, or NeedsV7
 	judged          bool // some row has a verdict
@@ -167,6 +169,9 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		for range r.Count() {
 			b.Rows[r.Below(uint64(len(b.Rows)))].AllowDuplicate = true
 		}
+	}
+	if flags&actFlag != 0 {
+		b.Act = oversight.ReadAct(r)
 	}
 	return r.Err()
 }

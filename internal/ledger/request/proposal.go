@@ -30,6 +30,7 @@ type Proposal struct {
 	// named lists the encoded rows that have a payee name.
 	named    []namedPayee
 	masks    []byte
+	act      []byte
 	detailed bool
 }
 
@@ -67,7 +68,7 @@ func Prepare(b *Batch, home entry.Outpost) (*Proposal, error) {
 }
 
 // Size is the proposal's bytes in the log. It is 0 if every row is answered already.
-func (p *Proposal) Size() int { return len(p.encoded) }
+func (p *Proposal) Size() int { return len(p.encoded) + len(p.act) }
 
 // Flags of an encoded batch.
 const (
@@ -84,6 +85,8 @@ const (
 	bankFlag
 	// masksFlag, from Format6 on, says that the batch's Masks follow the verdicts.
 	masksFlag
+	// actFlag, from Format7 on, says that the batch ends with its Act.
+	actFlag
 )
 
 // batchFlags is the flags that a batch may have.
@@ -100,6 +103,9 @@ func batchFlags(f formats.Format) byte {
 	}
 	if f >= formats.V6 {
 		flags |= masksFlag
+	}
+	if f >= formats.V7 {
+		flags |= actFlag
 	}
 	return flags
 }
@@ -150,6 +156,9 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if p.masks = slices.Clone(b.Masks); len(p.masks) > 0 {
 		buf[p.flagsAt] |= masksFlag
 	}
+	if b.Act != nil {
+		p.act = b.Act.Append(nil)
+	}
 	p.encoded = buf
 }
 
@@ -166,13 +175,16 @@ func (p *Proposal) append(buf []byte, format formats.Format) []byte {
 	if buf = p.appendVerdicts(buf); buf[flagsAt]&masksFlag != 0 {
 		buf = append(buf, p.masks...)
 	}
-	if len(p.allowed) == 0 {
-		return buf
+	if len(p.allowed) > 0 {
+		buf[flagsAt] |= allowedFlag
+		buf = wire.Uint(buf, len(p.allowed))
+		for _, row := range p.allowed {
+			buf = wire.Uint(buf, row)
+		}
 	}
-	buf[flagsAt] |= allowedFlag
-	buf = wire.Uint(buf, len(p.allowed))
-	for _, row := range p.allowed {
-		buf = wire.Uint(buf, row)
+	if p.act != nil && format >= formats.V7 {
+		buf[flagsAt] |= actFlag
+		buf = append(buf, p.act...)
 	}
 	return buf
 }

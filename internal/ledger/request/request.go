@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
 
@@ -65,6 +66,8 @@ type Batch struct {
 	// Masks is empty, or has MaskSize bytes for each row of an atomic batch that pays again what a restore has lost. From Format6 on they
 	// turn the row's fingerprint into that of the lost request, whose payee's name and wait no copy has. A holder's or a bank's need Format7.
 	Masks []byte
+	// Act is set for an operator's batch, and for a bank's other than its payments. It is logged from Format7 on.
+	Act *oversight.Act
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool
 	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.

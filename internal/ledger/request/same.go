@@ -15,7 +15,7 @@ func (p *Proposal) Sum() (uint64, bool) {
 
 // Same reports whether two proposals that have a Sum are one token's requests for the same batch.
 func (p *Proposal) Same(other *Proposal) bool {
-	return bytes.Equal(p.encoded, other.encoded) && slices.Equal(p.allowed, other.allowed) && p.NotAfter == other.NotAfter
+	return bytes.Equal(p.encoded, other.encoded) && bytes.Equal(p.act, other.act) && slices.Equal(p.allowed, other.allowed) && p.NotAfter == other.NotAfter
 }
 
 // Replay gives the receipt that the same batch would get if it were applied again, apart from how far the history has

@@ -189,6 +189,9 @@ func (k *Keeper) Follow(cut closing.Cut) {
 func (k *Keeper) Confirm(heard []token.Tally) {
 	restored := k.Restored
 	k.Restored = nil
+	for _, t := range heard {
+		k.Revoked = k.Revoked.WithSwitches(max(t.Switches(), k.Revoked.Switches()))
+	}
 	if restored == nil || restored.Kept && !restored.Outdated && restored.Backup.IncludesAll(heard, restored.Since) {
 		return
 	}

@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -17,6 +18,14 @@ func (b Batch) Issued() (at time.Time) {
 		at = first.decode().Issued
 	}
 	return at
+}
+
+// Span gives the ids of the first and the last token.
+func (b Batch) Span() (first, last ID) {
+	for r, rest := cutToken(b); r != nil; r, rest = cutToken(rest) {
+		first, last = cmp.Or(first, r.id()), r.id()
+	}
+	return first, last
 }
 
 var errBadBatch = errors.New("the batch of tokens is malformed")

@@ -22,6 +22,7 @@ const (
 	tokenByAdmin    = 1 << 3
 	tokenHasIssuer  = 1 << 4 // the fields end with the 8 bytes of its id
 	tokenEndsIssued = 1 << 5
+	tokenHasPerson  = 1 << 6 // a name follows any generation
 )
 
 func encodeToken(t *Token) record {
@@ -46,6 +47,9 @@ func encodeToken(t *Token) record {
 	fields = wire.Bytes(wire.Bytes(fields, t.Role), t.Label)
 	if t.Generation != 0 {
 		flags, fields = flags|tokenRotated, wire.Uint(fields, t.Generation)
+	}
+	if t.Person != "" {
+		flags, fields = flags|tokenHasPerson, wire.Bytes(fields, t.Person)
 	}
 	if !t.Accounts.Empty() {
 		fields = wire.Bytes(fields, t.Accounts.String())
@@ -103,6 +107,9 @@ func (r record) decode() Token {
 	}
 	if r[8]&tokenRotated != 0 {
 		t.Generation = keyring.Generation(in.Uint())
+	}
+	if r[8]&tokenHasPerson != 0 {
+		t.Person = string(in.Bytes())
 	}
 	if len(in.Rest) > 0 && t.Issuer == 0 { // no bank's token has an issuer
 		_ = t.Accounts.UnmarshalText(in.Bytes()) // encodeToken wrote it

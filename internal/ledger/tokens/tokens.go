@@ -48,7 +48,12 @@ type Token struct {
 	// EndsIssued says that the revocation also holds for every token with this one as its Issuer. Those may
 	// expire later than this one, so the record is never forgotten. It needs format 6.
 	EndsIssued bool `json:",omitempty"`
+	// Person is whom an operator's token belongs to. It needs format 7.
+	Person string `json:",omitempty"`
 }
+
+// NeedsFormat7 reports whether an earlier release would misread the token.
+func (t *Token) NeedsFormat7() bool { return t.Person != "" || t.Role == string(token.Upkeep) }
 
 // IssuedHere reports whether the outpost issued the token, and not an admin folder or a restore.
 func (t *Token) IssuedHere() bool {

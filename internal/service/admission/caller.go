@@ -91,7 +91,7 @@ type Caller struct {
 }
 
 // privileged reports whether the call is an operator's urgent one, which other tokens' load never holds up.
-func (c *Caller) privileged() bool { return c.class == Urgent && c.Claims != nil && c.Operates() }
+func (c *Caller) privileged() bool { return c.class == Urgent && c.Claims != nil && c.Maintains() }
 
 // enter counts the call against its token, or against the anonymous share if it has none.
 func (c *Caller) enter() {

@@ -18,8 +18,15 @@ import (
 var printing = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
 
 // AppendJSON appends a message as the API prints it.
-func AppendJSON(dst []byte, msg proto.Message) ([]byte, error) {
-	text, err := printing.Marshal(msg)
+func AppendJSON(dst []byte, msg proto.Message) ([]byte, error) { return appendJSON(dst, msg, printing) }
+
+// AppendSetFields is AppendJSON without the fields that have their defaults.
+func AppendSetFields(dst []byte, msg proto.Message) ([]byte, error) {
+	return appendJSON(dst, msg, protojson.MarshalOptions{UseProtoNames: true})
+}
+
+func appendJSON(dst []byte, msg proto.Message, options protojson.MarshalOptions) ([]byte, error) {
+	text, err := options.Marshal(msg)
 	if err != nil {
 		return dst, err
 	}

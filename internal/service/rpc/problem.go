@@ -56,6 +56,8 @@ var codes = map[string]connect.Code{
 	api.ReasonLinkUsed:     connect.CodeUnauthenticated,
 	api.ReasonForbidden:    connect.CodePermissionDenied,
 
+	api.ReasonApprovalNeeded: connect.CodeFailedPrecondition,
+
 	api.ReasonPossibleDuplicate: connect.CodeFailedPrecondition,
 	api.ReasonHistoryChanged:    connect.CodeFailedPrecondition,
 	api.ReasonRemade:            connect.CodeNotFound,
@@ -76,6 +78,8 @@ type Problem struct {
 	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound.
 	KeyMayBeLost bool
+	// Approval comes with api.ReasonApprovalNeeded.
+	Approval *api.Approval
 	// Foreign says that no replica wrote the response.
 	Foreign bool
 }
@@ -110,7 +114,7 @@ func (p *Problem) Outcome() string {
 // Wire is the error for a handler to return.
 func (p *Problem) Wire() *connect.Error {
 	err := connect.NewError(p.Code(), strings.ToValidUTF8(p.Error(), "?"))
-	problem := &api.Problem{Reason: p.Reason, Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost}
+	problem := &api.Problem{Reason: p.Reason, Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost, Approval: p.Approval}
 	if p.RetryAfter > 0 {
 		problem.RetryAfter = durationpb.New(p.RetryAfter)
 	}
@@ -125,5 +129,6 @@ func problemFromWire(detail *api.Problem, message string) *Problem {
 	return &Problem{
 		Reason: detail.Reason, Message: strings.TrimPrefix(message, detail.Reason+": "),
 		RetryAfter: detail.RetryAfter.AsDuration(), Matches: detail.Matches, DuplicateOf: detail.DuplicateOf, FirstAnswer: detail.FirstAnswer, KeyMayBeLost: detail.KeyMayBeLost,
+		Approval: detail.Approval,
 	}
 }

@@ -34,6 +34,8 @@ func listOf(msg any) (_ list, has bool) {
 		return list{number: 1, mark: ',', most: api.MaxBatch, tooMany: ErrTooManyTokens}, true
 	case *api.IssueTokenRequest: // its body is small
 		return list{number: 12, mark: '"', most: math.MaxInt}, true
+	case *api.SetFourEyesRequest: // its body is small
+		return list{number: 3, mark: '"', most: math.MaxInt}, true
 	case *api.LookUpKeysRequest: // its body is small
 		return list{number: 1, second: 2, mark: '{', most: math.MaxInt}, true
 	case *api.SetReplicasRequest: // its body is small

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type Retire struct {
 	Unjoined bool
 	// Agreed says that the operator needs no question, which spares counting the accounts.
 	Agreed bool
+	// Token, if set, gives the order in place of the admin folder's. An outpost that requires two people needs one that names a person.
+	Token string
 	// Wait has Run return only once the outpost has retired.
 	Wait bool
 }
@@ -115,7 +118,7 @@ func (c *Retire) announce(ctx context.Context, person operator.Person, a *roster
 			if err := c.ask(ctx, person, at); err != nil {
 				return nil, err
 			}
-			return at.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: c.ForwardTo})
+			return c.order(ctx, a, home)
 		})
 		if client.Reason(err) != api.ReasonHalted {
 			return roster, err
@@ -127,6 +130,20 @@ func (c *Retire) announce(ctx context.Context, person operator.Person, a *roster
 		}
 	}
 	return roster, err
+}
+
+func (c *Retire) order(ctx context.Context, a *rosterAdmin, home entry.Outpost) (*api.Roster, error) {
+	config, err := a.ClientConfig(home)
+	if err != nil {
+		return nil, err
+	}
+	config.Token = cmp.Or(c.Token, config.Token)
+	leaver, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer leaver.Close()
+	return leaver.RetireOutpost(ctx, &api.RetireOutpostRequest{ForwardTo: c.ForwardTo})
 }
 
 // ask shows what is at stake.

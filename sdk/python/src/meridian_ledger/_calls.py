@@ -191,6 +191,30 @@ class Calls(ABC):
         call succeeds, so a link whose answer is lost must be issued again."""
         return self._call("SignIn", "write", request, m.SignInResponse)
 
+    def set_four_eyes(self, request: m.SetFourEyesRequest) -> m.FourEyes:
+        """SetFourEyes says whether an operator needs a second person to move money. This call always needs one."""
+        return self._call("SetFourEyes", "change", request, m.FourEyes)
+
+    def list_approvals(self, request: m.ListApprovalsRequest) -> m.ApprovalList:
+        """ListApprovals gives that rule, and the requests that are open."""
+        return self._call("ListApprovals", "read", request, m.ApprovalList)
+
+    def approve(self, request: m.DecisionRequest) -> m.Done:
+        """Approve lets another person's request act, once, when they send it again. A repeat changes nothing."""
+        return self._call("Approve", "write", request, m.Done)
+
+    def decline(self, request: m.DecisionRequest) -> m.Done:
+        """Decline ends a request that has not acted. Any operator may, also the one who asked."""
+        return self._call("Decline", "write", request, m.Done)
+
+    def get_audit_trail(self, request: m.AuditTrailRequest) -> m.AuditTrail:
+        """GetAuditTrail gives a page of the changes that staff and banks have made here, oldest first."""
+        return self._call("GetAuditTrail", "read", request, m.AuditTrail)
+
+    def record_upkeep(self, request: m.RecordUpkeepRequest) -> m.Done:
+        """RecordUpkeep adds to the trail what was done at one replica. Only replicas make this call."""
+        return self._call("RecordUpkeep", "write", request, m.Done)
+
     def plan_conjunction(self, request: m.PlanConjunctionRequest) -> m.Plan:
         """PlanConjunction lets the other outposts finalize while this one is dark."""
         return self._call("PlanConjunction", "change", request, m.Plan)

@@ -83,6 +83,15 @@ class AccountListAccount:
 
 
 @dataclass(kw_only=True, slots=True)
+class Actor:
+    """Actor is a token, and whose it was at the time."""
+    token: str = ""
+    label: str = ""
+    person: str = ""
+    """Empty unless the token names a person."""
+
+
+@dataclass(kw_only=True, slots=True)
 class AddOutpostRequest:
     site: Site | None = None
     """Its slot must be the next one. `meridian outpost add` makes it."""
@@ -122,6 +131,79 @@ class Answer:
     so repeat the call until it is stored. The clients do that, and never return a pending answer."""
     forward_to: str = ""
     """With "payee_closed": the account that the payee was closed into."""
+
+
+@dataclass(kw_only=True, slots=True)
+class Approval:
+    """Approval is a request that needs a second person."""
+    id: str = ""
+    """It stands for exactly these fields, from this token."""
+    state: str = ""
+    """"waiting", "approved" or "done"."""
+    call: str = ""
+    """Such as "Deposit"."""
+    request: str = ""
+    """The whole request, as JSON. It is left out of a Problem, and a list has it only if it is under 8 KiB."""
+    key: str = ""
+    """The request's own key, with which it must be sent again."""
+    asker: Actor | None = None
+    approver: Actor | None = None
+    asked_at: Timestamp | None = None
+    expires_at: Timestamp | None = None
+    """It must be approved, and sent again, before this time."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ApprovalList:
+    four_eyes: FourEyes | None = None
+    approvals: list[Approval] = field(default_factory=list)
+    """Oldest first."""
+    final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class AuditRecord:
+    """AuditRecord is one change, or one step of an approval. A call that is settled in parts has a record for each."""
+    number: int = 0
+    """From 1, with no gaps."""
+    at: Timestamp | None = None
+    event: str = ""
+    """"done", "refused", "asked", "approved", "declined" or "restored". A restore has lost any records between its copy's last and that mark."""
+    call: str = ""
+    actor: Actor | None = None
+    role: str = ""
+    request: str = ""
+    """As JSON, without the fields that `omitted` names: files, secrets, and rows that made entries."""
+    omitted: str = ""
+    subject: str = ""
+    """The tokens that it issued, or the replica that it was made at."""
+    first_entry: str = ""
+    """The ids of the first and the last entry that it made."""
+    last_entry: str = ""
+    accepted_rows: int = 0
+    refused_rows: int = 0
+    approval: str = ""
+    """The id of the request for approval, and who approved it."""
+    approver: Actor | None = None
+
+
+@dataclass(kw_only=True, slots=True)
+class AuditTrail:
+    records: list[AuditRecord] = field(default_factory=list)
+    more: bool = False
+    """Ask again, after the last record's number."""
+    final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class AuditTrailRequest:
+    after: int = 0
+    """Begin after the record that has this number."""
+    since: Timestamp | None = None
+    """Leave out records from before `since`, and from `until` on."""
+    until: Timestamp | None = None
+    limit: int = 0
+    """1,000 by default, and at most 10,000. A page of long requests has fewer."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -457,6 +539,12 @@ class DayList:
 
 
 @dataclass(kw_only=True, slots=True)
+class DecisionRequest:
+    id: str = ""
+    """The request's id."""
+
+
+@dataclass(kw_only=True, slots=True)
 class Done:
     """Done says that an operator's change is committed."""
     vault: str = ""
@@ -625,6 +713,17 @@ class FoundReferences:
     final_position: int = 0
     details_awaited: list[str] = field(default_factory=list)
     """The outposts from which details are still on their way. The search can't find those payments yet."""
+
+
+@dataclass(kw_only=True, slots=True)
+class FourEyes:
+    """FourEyes is an outpost's rule on approvals."""
+    required: bool = False
+    """An operator needs a second person for whatever can move money."""
+    expires_after: Duration | None = None
+    """How long a request lasts, from its first sending."""
+    vault: str = ""
+    """Set by SetFourEyes, as in an Answer."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -877,6 +976,9 @@ class IssueTokenRequest:
     bank: str = ""
     """The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
     By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token."""
+    person: str = ""
+    """Whom an operator's token is for, in up to 64 lower-case letters, digits and . _ @ -. Only `meridian token issue` with the admin
+    folder can name a person. Any other operator's token belongs to the same person as the token that issued it."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -994,6 +1096,12 @@ class ListAccountsRequest:
     """1,000 by default, and at most 10,000."""
     page: str = ""
     """The last page's next_page."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ListApprovalsRequest:
+    id: str = ""
+    """Give only this request, with all its fields."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1494,12 +1602,24 @@ class Problem:
     """With "possible_duplicate"."""
     first_answer: FirstAnswer | None = None
     """With "key_reused", unless it is not known."""
+    approval: Approval | None = None
+    """With "approval_needed"."""
 
 
 @dataclass(kw_only=True, slots=True)
 class ReceiptKeys:
     jwks: str = ""
     """A JWK Set, as JSON. It also lists the restores, and how far each replaced key may vouch."""
+
+
+@dataclass(kw_only=True, slots=True)
+class RecordUpkeepRequest:
+    replica: str = ""
+    """The replica's name."""
+    token: str = ""
+    """The id of the token that called it."""
+    act: bytes = b""
+    """What that token did, as the log encodes it."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1662,6 +1782,18 @@ class RotateKeysRequest:
 class SetCreditRequest:
     credit: str = ""
     """"on-arrival" or "final"."""
+    key: str = ""
+    """As in SetLeadRequest."""
+
+
+@dataclass(kw_only=True, slots=True)
+class SetFourEyesRequest:
+    required: bool = False
+    expires_after: Duration | None = None
+    """From a minute to 30 days. A day by default."""
+    keep_tokens: list[str] = field(default_factory=list)
+    """The ids of the gateways' and banks' tokens that are still good. One operator may have issued them,
+    so the rule is turned on only once each is either named here or revoked."""
     key: str = ""
     """As in SetLeadRequest."""
 
@@ -1883,7 +2015,7 @@ class Token:
     """Token describes a token. Its times are wall time."""
     id: str = ""
     role: str = ""
-    """"holder", "bank", "gateway", "auditor" or "operator"."""
+    """"holder", "bank", "gateway", "auditor", "upkeep" or "operator"."""
     account: str = ""
     read_only: bool = False
     label: str = ""
@@ -1899,6 +2031,8 @@ class Token:
     """The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them."""
     bank: str = ""
     """The name of its bank, once the history has one."""
+    person: str = ""
+    """Whom an operator's token belongs to, if it says."""
 
 
 @dataclass(kw_only=True, slots=True)
