@@ -3,6 +3,7 @@
 package link
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -77,8 +78,12 @@ func TestKnownIssueASlowLinkHoldsUpFinalityForTwoRoundTrips(t *testing.T) {
 
 func TestASmallBacklogIsNearItsFloorOnASlowLinkAndOnTwoLinks(t *testing.T) {
 	t.Parallel()
-	runFull(t, "TestFullTrouble/half/60-million")
-	runFull(t, "TestFullTrouble/two-links/60-million")
+	for i, name := range []string{"TestFullTrouble/half/60-million", "TestFullTrouble/two-links/60-million"} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			runFull(t, name)
+		})
+	}
 }
 
 // The senders can't know that the links are back, and are at some point of a lap. News of the return takes a light time, and no sender that wastes nothing is quicker.

@@ -93,7 +93,7 @@ func TestAFlappingLinkStaysNearItsFloor(t *testing.T) {
 func TestALinkThatFlapsOneWayKeepsFinalityMoving(t *testing.T) {
 	t.Parallel()
 	r := rhythm{lit: 7 * time.Minute, dark: 4 * time.Minute, way: forwardOnly}
-	o := conjunction{shrink: 1, loss: 0.02, during: r.start}.run(t)
+	o := conjunction{shrink: 1, thin: 1, loss: 0.02, during: r.start}.run(t)
 	atMost(t, "catch-up", o.took, scale(o.trueFloor, 1.15))
 	atMost(t, "the longest standstill", o.standstill, time.Hour)
 	atMost(t, "the live p99", o.live, r.dark+10*time.Minute)

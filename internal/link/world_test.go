@@ -158,7 +158,7 @@ func (w *world) until(limit time.Duration, done func() bool) time.Duration {
 	return (w.now() - start).Round(time.Second)
 }
 
-func (o *outpost) start() *replica { return o.startOn(vfs.NewMem(), network.Slot(len(o.replicas))) }
+func (o *outpost) start() *replica { return o.startOn(newDisk(), network.Slot(len(o.replicas))) }
 
 func (o *outpost) startOn(fs vfs.FS, slot network.Slot) *replica {
 	p := o.sim.NewProcess()
