@@ -41,7 +41,8 @@ type sentGroup struct {
 	reached    int           // the highest that next has been when the group was started over
 	lap        int           // policy.Restarts when it was last sent
 	order      order
-	unsure     bool          // the far end may have positions from next on, from an earlier lap or leader
+	unsure     bool // the far end may have positions from next on, from an earlier lap or leader
+	data       dataRuns
 	dataAt     time.Duration // when any of its data shards was last sent
 	parityOnly bool          // a better link may be sending its data shards
 	outranked  bool          // a better link may be sending it

@@ -9,6 +9,9 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // conjunction is a blackout of Mars and the catch-up after it.
@@ -46,7 +49,9 @@ type outcome struct {
 	livePercent float64
 	// trueFloor allows for the true rate, loss and darkness, IP headers and the live entries' coded bytes.
 	trueFloor time.Duration
-	inOrder   float64 // the share of the backlog that could be final after three quarters of the time
+	// ideal is when a perfect code, which needs no reports and no margins, would have finished in our datagrams and beside our live lane.
+	ideal   time.Duration
+	inOrder float64 // the share of the backlog that could be final after three quarters of the time
 	// standstill is the longest that this share stayed the same, once entries could have arrived.
 	standstill time.Duration
 	lag        time.Duration // the mean time by which an entry came in order later than at the floor
@@ -67,6 +72,44 @@ func (w *world) capacity(id network.LinkID) float64 {
 		return float64(now.Rate) / 8 * (1 - m.Weather.Loss) * network.MaxDatagram / (network.MaxDatagram + network.HeaderBytes)
 	}
 	return 0
+}
+
+// idealSender follows a code with no waste over the links to Mars.
+type idealSender struct {
+	unsent float64
+	live   map[entry.Outpost]uint64 // the bytes of the other lanes, by sender
+}
+
+func newIdealSender(w *world, coded float64, senders []entry.Outpost) *idealSender {
+	piece := fakePiece(earth1, 1, block.Size)
+	s := &idealSender{coded * float64(len(appendPiece(nil, piece))) / blockBytes / block.Size, map[entry.Outpost]uint64{}}
+	for _, from := range senders {
+		s.live[from] = w.outposts[from].sentBesideGroups(mars)
+	}
+	return s
+}
+
+func (s *idealSender) done() bool { return s.unsent <= 0 }
+
+func (s *idealSender) second(w *world) {
+	for from, before := range s.live {
+		id, sent := network.LinkID{From: from, To: mars}, w.outposts[from].sentBesideGroups(mars)
+		link, _ := w.net.Link(id)
+		share := pace.Headroom - float64(max(sent, before)-before)*8/float64(link.Rate)
+		s.live[from], s.unsent = sent, s.unsent-w.capacity(id)*share*(1-float64(frame.GroupOverhead)/network.MaxDatagram)
+	}
+}
+
+func (o *outpost) sentBesideGroups(to entry.Outpost) (bytes uint64) {
+	if o.leader == nil {
+		return 0
+	}
+	for _, s := range o.leader.out {
+		if s.link.To == to {
+			bytes = s.paced.Sent[frame.Live].Load() + s.paced.Sent[frame.Beacon].Load() + s.paced.Sent[frame.Call].Load()
+		}
+	}
+	return bytes
 }
 
 // shrunk is the reference network with its long links scaled down.
@@ -168,6 +211,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
 	all := unsent
 	before, whole := far.streams(), w.outposts[busy.From].streams()
+	ideal := newIdealSender(w, all, c.returning)
 	o.took = w.until(40*o.floor, func() bool {
 		if unsent > 0 {
 			o.lag -= scale(time.Second, unsent/all)
@@ -176,6 +220,10 @@ func (c conjunction) run(t testing.TB) outcome {
 				unsent -= w.capacity(network.LinkID{From: o, To: mars})
 			}
 			o.trueFloor = w.now() - start + w.models[busy].At(w.now()).Delay
+		}
+		if !ideal.done() {
+			ideal.second(w)
+			o.ideal = w.now() - start + w.models[busy].At(w.now()).Delay
 		}
 		least := 1.0
 		for s := range far.streams() {

@@ -75,7 +75,7 @@ func (s *sender) cursor() linkCursor {
 			c.far.held = append(c.far.held, held[:min(len(held), maxCursorRanges)])
 		}
 	}
-	left := slices.DeleteFunc(slices.Clone(s.live.flights), func(f *flight) bool { return !s.long() || f.End == pending })
+	left := slices.DeleteFunc(slices.Clone(s.live.flights), func(f *flight) bool { return !s.long() || f.End == pending || f.doubted })
 	for len(left) > 0 && len(c.flights) < 8*cursorSteps {
 		n := max(sort.Search(len(left), func(i int) bool { return left[i].End-left[0].End > s.delay()/cursorSteps }), 1)
 		step := left[:n]

@@ -20,6 +20,8 @@ type flight struct {
 	entries     []spans.Set // by stream
 	parcels     routeSets
 	needs       float64 // the share of its shards that must arrive, if that is known
+	// doubted means that less than that is now reported to arrive. The spell may be over long before the flight left.
+	doubted bool
 }
 
 // flights is the stripes that a sender counts on, oldest first.
@@ -29,10 +31,13 @@ func (all *flights) add(f *flight) { *all = append(slices.Delete(*all, 0, len(*a
 
 func (all *flights) end(over func(*flight) bool) { *all = slices.DeleteFunc(*all, over) }
 
-// entries is what they have of a stream.
+// entries is what they have of a stream, but for the doubted.
 func (all *flights) entries(stream entry.Outpost) spans.Set {
 	var ranges spans.Set
 	for _, f := range *all {
+		if f.doubted {
+			continue
+		}
 		for _, r := range f.entries[stream] {
 			ranges = spans.Gather(ranges, r)
 		}

@@ -162,8 +162,8 @@ func (s *liveLane) inFlight(stream entry.Outpost) spans.Set {
 	return spans.Of(entries...)
 }
 
-// land ends the flights that the far end's report must show by now, those that came near an outage, and those with too
-// little parity for the loss that has come to light. The repair lane then sends what the far end lacks of them.
+// land ends the flights that the far end's report must show by now, and those that came near an outage. It doubts those with too
+// little parity for the reported loss, for as long as that lasts. The repair lane sends what the far end lacks of them all.
 func (s *liveLane) land(now time.Duration) {
 	far, shown, arrives, edge := s.far(), -pending, 1-s.loss().Rate, s.timing.edge-s.timing.report
 	if far != nil {
@@ -175,10 +175,11 @@ func (s *liveLane) land(now time.Duration) {
 	}
 	s.flights.end(func(f *flight) bool {
 		if f.End >= shown {
-			return f.End != pending && (f.needs > arrives || len(dark) > 0 && dark.Lit(policy.Span{Start: f.Start - edge, End: f.End + edge}) < 1)
+			f.doubted = f.End != pending && f.needs > arrives
+			return f.End != pending && len(dark) > 0 && dark.Lit(policy.Span{Start: f.Start - edge, End: f.End + edge}) < 1
 		}
 		for stream, sent := range f.entries {
-			if missing := sent.Minus(far.held[stream]).Size(); missing > 0 && s.long() {
+			if missing := sent.Minus(far.held[stream]).Size(); missing > 0 && s.long() && !f.doubted {
 				s.warn("sending again what a report shows missing", "to", s.net().Name(s.link.To), "entries", missing)
 			}
 		}

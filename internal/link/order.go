@@ -121,7 +121,7 @@ func (r *repairLane) sortGroups() {
 		g.taken, g.outranked, g.parityOnly = g.taken && !lapping, p.outranked, p.rivalled && r.long()
 		cell, divided := int(block.Of(g.cell.Entries().First))/r.backlog.grid.Most, p.shared || !p.best() || !r.sheavesRead || !r.long()
 		if lapping { // with an irrational stride, a pass overlaps each portion by the average and no more
-			g.woven = r.backlog.bulk < r.wholeWeave() && (r.backlog.policy.Repeating() || r.sheaf == nil)
+			g.woven = r.backlog.bulk < r.wholeWeave() && r.backlog.policy.Repeating()
 			g.order.pass = int(math.Mod(float64(cell)*math.Phi, 1) * float64(passes))
 		} else if divided && !g.taken && !p.has(cell) {
 			g.order.pass, g.order.newestFirst = 1, p.joint || !p.best()

@@ -66,6 +66,9 @@ func (q *liveParcels) forget(stream entry.Outpost) {
 func (s *liveLane) parcelsInFlight(route parcel.Route) spans.Set {
 	var ranges spans.Set
 	for _, f := range s.flights {
+		if f.doubted {
+			continue
+		}
 		for _, r := range f.parcels.of(route) {
 			ranges = spans.Gather(ranges, r)
 		}

@@ -135,7 +135,7 @@ func (r *repairLane) affordsCopies() bool {
 func (r *repairLane) repeats() policy.Repeats {
 	switch doubt := r.state != steady || r.promiseAtRisk(); {
 	case !r.affordsCopies() || r.outlook.Rhythmic:
-	case doubt && r.busy() && r.airtime(r.backlog.unsent) < r.delay(): // the catch-up would have to wait for any that is lost
+	case doubt && r.busy() && r.sheaf == nil && r.airtime(r.backlog.unsent) < r.delay(): // the catch-up would have to wait for any that is lost
 		return policy.Repeats{First: r.delay() / 4, Most: max(r.delay()/4, r.airtime(int(float64(min(r.backlog.bulk, r.wholeWeave()))/(1-r.loss().Clamp().Rate)))/2), For: pending}
 	case r.flapping() && r.busy():
 		return policy.Repeats{First: r.delay() / 4, Most: r.delay(), For: r.delay() / 2}

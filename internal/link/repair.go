@@ -219,7 +219,7 @@ func (r *repairLane) nextRun(g *sentGroup, shards int) group.Run {
 	case g.unsure && g.partlyKept():
 		g.next, g.unsure = max(group.Elsewhere(r.part, r.Runtime.Uint64()), g.reached, g.next), false
 	case g.next > 0 && !midLap && !g.begun(r.outlook.Known) && r.now()-g.dataAt > r.delay():
-		g.next, g.reached, g.unsure = 0, max(g.reached, g.next), true // nothing is thought to have arrived, and data costs a tenth as much to make as parity
+		g.next, g.reached, g.unsure, g.data = 0, max(g.reached, g.next), true, nil // nothing is thought to have arrived, and data costs a tenth as much to make as parity
 	}
 	if g.lap = restarts; g.parityOnly {
 		g.next = max(g.next, g.layout.Shards)
@@ -243,12 +243,22 @@ func (r *repairLane) countRun(g *sentGroup, choice policy.Choice, change int) {
 }
 
 func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
-	layout, run := g.layout, r.nextRun(g, choice.Shards)
+	layout, run, again := g.layout, r.nextRun(g, choice.Shards), false
+	if !g.parityOnly && !r.backlogOf(g).policy.Repeating() { // a silent link may have been lit all along
+		if lost := g.data.takeLost(r.outlook.Known, r.timing.edge+r.timing.round, g.Lacks, choice.Shards); lost.Count > 0 {
+			run, again = lost, true
+		}
+	}
 	r.read(g, func(source group.Source) (func(), error) {
 		shards, err := source.Shards(layout, run)
 		return func() {
 			f := g.Sent(choice, link, run.Count, r.now())
-			g.next, g.taken, g.aged = run.First+run.Count, true, !g.Fresh
+			if g.taken, g.aged = true, !g.Fresh; !again {
+				g.next = run.First + run.Count
+			}
+			if run.First < layout.Shards && !g.Fresh {
+				g.data = append(g.data, dataRun{run.First, f})
+			}
 			g.pacing.count(float64(run.Count) / max(link.Whole(&g.Group), 1))
 			r.enqueue(&pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}, g, choice, f)
 		}, err

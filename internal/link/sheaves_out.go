@@ -263,7 +263,7 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 		return g, c
 	}
 	if s.owed > 0 {
-		if g, c := b.next(link, now, func(g *sentGroup) bool { return g.sheaved }); g != nil {
+		if g, c := b.next(link, now, func(g *sentGroup) bool { return g.sheaved || g.outranked && !g.Fresh }); g != nil {
 			return g, c
 		}
 	}
