@@ -124,7 +124,8 @@ func shrunk(shrink, loss, burst float64) *network.Network {
 	return net
 }
 
-func (c conjunction) run(t testing.TB) outcome {
+// returned runs until the links have come back. It gives the payments that were made in the dark.
+func (c conjunction) returned(t testing.TB) (*world, float64) {
 	net, thin := shrunk(c.shrink, c.loss, c.burst), cmp.Or(c.thin, 1)
 	for i := range net.Links {
 		if l := &net.Links[i]; isLong(*l) {
@@ -156,9 +157,8 @@ func (c conjunction) run(t testing.TB) outcome {
 	}
 
 	payments := cmp.Or(c.payments, fullConjunction) / c.shrink / c.shrink / thin
-	busy, inner := network.LinkID{From: earth1, To: mars}, []entry.Outpost{earth1, earth2, luna, ceres}
+	inner := []entry.Outpost{earth1, earth2, luna, ceres}
 	if c.outOfMars {
-		busy = network.LinkID{From: mars, To: earth1}
 		w.grow(mars, payments*(1-share(mars)))
 	} else {
 		w.grow(mars, payments*share(mars))
@@ -168,13 +168,23 @@ func (c conjunction) run(t testing.TB) outcome {
 	}
 	w.run(stage - light + time.Duration(w.sim.Rand.Int64N(int64(light)))) // anywhere in the dark cycle
 
-	if c.returning == nil {
-		c.returning = []entry.Outpost{earth1}
-	}
 	w.setDark(false, mars, c.returning...)
 	w.watch()
 	if c.during != nil {
 		c.during(w)
+	}
+	return w, payments
+}
+
+func (c conjunction) run(t testing.TB) outcome {
+	if c.returning == nil {
+		c.returning = []entry.Outpost{earth1}
+	}
+	w, payments := c.returned(t)
+	net, busy := w.net, network.LinkID{From: earth1, To: mars}
+	light := net.LightTime(earth1, mars)
+	if c.outOfMars {
+		busy = network.LinkID{From: mars, To: earth1}
 	}
 	far := w.outposts[busy.To]
 	held := func() (n entry.Number) {

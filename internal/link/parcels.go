@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Parcels (R26) take one path, from their home to their destination, and each relay on it carries them until the destination
+// Parcels (R26) take one lit path, from their home to their destination, and each relay on it carries them until the destination
 // reports them (carrier.go). New ones go in live stripes (parcels_live.go). All others go in groups, as a second
 // backlog of the repair lane (parcels_backlog.go). journal/parcels.md has the measurements.
 
@@ -201,16 +201,20 @@ func (l *Links) nextHop(to entry.Outpost, now time.Duration) *sender {
 	return r.hops[to]
 }
 
-// carries reports whether a route's parcels should go on this link now. If no path is known to be lit, a link to the destination may be.
+// carries reports whether a route's parcels should go on this link now. If no path is known to be lit, any link to the
+// destination may be. So they go on each of those, and towards each that can be reached.
 func (s *channel) carries(route parcel.Route, now time.Duration) bool {
-	switch {
-	case int(max(route.Stream, route.To)) >= len(s.in) || route.Stream == s.link.To || !s.maySend(route.Stream) || s.farIsFull(route.To):
+	if int(max(route.Stream, route.To)) >= len(s.in) || route.Stream == s.link.To || !s.maySend(route.Stream) || s.farIsFull(route.To) {
 		return false
-	case route.To == s.link.To && s.routes.cost[s.Home][route.To] >= darkCost:
-		return true
 	}
-	hop := s.nextHop(route.To, now)
-	return hop != nil && hop.channel == s
+	leadsTo := func(o entry.Outpost) bool {
+		hop := s.nextHop(o, now)
+		return hop != nil && hop.channel == s
+	}
+	cost := s.routes.cost[s.Home]
+	return leadsTo(route.To) || cost[route.To] >= darkCost && (route.To == s.link.To || slices.ContainsFunc(s.routes.links, func(last network.Link) bool {
+		return last.To == route.To && last.From != s.Home && last.From != route.Stream && cost[last.From] < darkCost && leadsTo(last.From)
+	}))
 }
 
 func (s *channel) farIsFull(to entry.Outpost) bool {

@@ -15,7 +15,7 @@ const (
 	// parcelBlocks is the most blocks in a cell of parcels. Details may be rare, so only the size of a group should bound its cell.
 	parcelBlocks = 1 << 20
 	// Parcels get parcelsPerNeeded shards for each that entries need, so that they never starve. They get parcelsPerExtra
-	// for each that only guards entries against an outage, and parcelsPerRepeated in a silence that has sent all entries once (journal/parcels.md).
+	// for each that only guards entries against an outage, and parcelsPerRepeated in a silence that has had time to send all entries (journal/parcels.md).
 	parcelsPerNeeded, parcelsPerRepeated, parcelsPerExtra = 1.0 / 50, 1.0 / 10, 7
 )
 
@@ -78,7 +78,7 @@ func (r *repairLane) share(g *sentGroup, reason policy.Reason, shards int) {
 		r.parcelsOwed = max(r.parcelsOwed, 0) - n // what they had while entries needed nothing is no debt
 	case reason == policy.Extra:
 		r.parcelsOwed += parcelsPerExtra * n
-	case r.backlog.policy.Repeating():
+	case r.outlook.Silent && r.now()-r.entered > r.airtime(r.backlog.bulk):
 		r.parcelsOwed = min(r.parcelsOwed+parcelsPerRepeated*n, 1)
 	default:
 		r.parcelsOwed = min(r.parcelsOwed+parcelsPerNeeded*n, 1)

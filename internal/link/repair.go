@@ -142,7 +142,7 @@ func (r *repairLane) policyLink(weave int, now time.Duration) *policy.Link {
 	forecast.Rate = max(forecast.Rate, r.trialLoss())
 	return &policy.Link{
 		Outlook: r.outlook, Loss: forecast, Reported: r.forecast.Worst(r.loss(), r.timing.flood, now), Delay: max(r.delay(), longDelay), Repeats: r.repeats(),
-		Shard: r.airtime(1), Extras: r.long(), Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
+		Shard: r.airtime(1), Extras: r.long(), Sheaf: r.sheaf != nil && now < r.sheaf.spareTill, Weave: weave, Ahead: r.ahead, Run: r.runShards(), WholeWeave: r.wholeWeave(),
 	}
 }
 
@@ -244,7 +244,8 @@ func (r *repairLane) countRun(g *sentGroup, choice policy.Choice, change int) {
 
 func (r *repairLane) sendRun(g *sentGroup, choice policy.Choice, link *policy.Link) {
 	layout, run, again := g.layout, r.nextRun(g, choice.Shards), false
-	if !g.parityOnly && !r.backlogOf(g).policy.Repeating() { // a silent link may have been lit all along
+	// A link that has long seemed dark, or seems so at this moment, may have been lit all along.
+	if !g.parityOnly && !r.backlogOf(g).policy.Repeating() && len(r.outlook.Known.Since(r.now())) == 0 {
 		if lost := g.data.takeLost(r.outlook.Known, r.timing.edge+r.timing.round, g.Lacks, choice.Shards); lost.Count > 0 {
 			run, again = lost, true
 		}

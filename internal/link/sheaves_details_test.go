@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/parcel"
 )
 
-// Nobody knows that Ceres's link is lit, so Earth sends its details only on its own link. Those of Ceres go beside its sheaf.
-func TestKnownIssueARelayCarriesNoDetailsToAMuteOutpost(t *testing.T) {
+// Nobody knows that Ceres's link is lit, so it must have been given Earth's details in the blackout. They go beside its sheaf.
+func TestARelayCarriesDetailsToAMuteOutpost(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	var w *world
@@ -24,10 +23,6 @@ func TestKnownIssueARelayCarriesNoDetailsToAMuteOutpost(t *testing.T) {
 		last := w.lastDetailed(w.outposts[from].streams().Count(from), mars)
 		return func() bool { return w.outposts[mars].parcels.of(parcel.Route{Stream: from, To: mars}).Prefix() >= last }
 	}
-	ofEarth := detailed(earth1)
-	w.until(time.Hour, detailed(ceres))
-	w.run(time.Hour)
-	knowntest.ExpectFailure(t, ofEarth(), "earth-1's details have not come an hour after those of Ceres")
-	w.model(mars, ceres).Weather.Dark = false
-	w.until(time.Hour, ofEarth)
+	ofCeres, ofEarth := detailed(ceres), detailed(earth1)
+	w.until(4*time.Hour, func() bool { return ofCeres() && ofEarth() }) // they get 9% of the link, and go round
 }

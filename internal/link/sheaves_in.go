@@ -23,6 +23,8 @@ const (
 	// A pile whose list of members has not come by listPatience after its last shard is given up. That outlasts the outages
 	// of a link with a rhythm, which gets a few hundred shards through at the edges of each.
 	listPatience = 3 * time.Hour
+	// Any other is given up after pilePatience, which outlasts a conjunction. It may have come after a restore that cut its members.
+	pilePatience = 16 * 24 * time.Hour
 )
 
 // members is the keeper as a sheaf.Holder. What is committed it reads from the ledger, as a sender would.
@@ -92,7 +94,7 @@ func (t *thresher) work(groups *kept.Store, view *keeperView, now time.Duration)
 			return now-p.Touched > listPatience
 		}
 		if slices.ContainsFunc(p.Sheaf.Members, func(m group.Name) bool { return !view.useless(m.Cell) }) {
-			return restored
+			return restored || now-p.Touched > pilePatience
 		}
 		t.done = append(t.done[len(t.done)/sheaf.MaxPiles:], p.Sheaf.Hash)
 		return true

@@ -47,9 +47,10 @@ type sentSheaf struct {
 	sent    int          // shards
 	whole   bool         // as the far end reports
 	// outside is the shards that the backlog's other groups lack, and owed is how many extras those may have now.
-	outside  int
-	owed     float64
-	joinedAt int // sent, when they were last joined
+	outside   int
+	owed      float64
+	spareTill time.Duration // the link counts as having room to spare
+	joinedAt  int           // sent, when they were last joined
 }
 
 func (s *sentSheaf) covers(g *sentGroup) bool {
@@ -269,6 +270,8 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 	}
 	if c = (policy.Choice{Reason: policy.Extra, Shards: link.Run}); unsure {
 		c.Reason = policy.Needed
+	} else {
+		s.spareTill = now + r.delay()
 	}
 	return nil, c
 }

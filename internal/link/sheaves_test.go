@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/sheaf"
 )
 
 // twoLinks is a conjunction of a second or two, after which Ceres sends a sheaf beside Earth's groups.
@@ -138,5 +139,46 @@ func TestAPileWithNoListOutlastsAnOutage(t *testing.T) {
 	k.add(frame.Shard{Lane: frame.Group, Group: column, Index: 2, Bytes: make([]byte, 64)}, 0)
 	if w.run(20 * time.Minute); len(k.sheaves.Piles) != 1 {
 		t.Errorf("it has %d piles", len(k.sheaves.Piles))
+	}
+}
+
+// Luna loses half of its backlog, so the parity that has come is of entries that no longer exist.
+func TestARestoreThatCutsASheafBringsNoLostEntry(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	c := twoLinks
+	w, _ := c.returned(t)
+	w.run(w.lightTimes(3))
+	far := w.outposts[mars]
+	cut, voided := w.outposts[luna].streams().Count(luna)/2, far.leader.keeper.sheaves.Piles[0]
+	if voided.Sheaf == nil || voided.Sheaf.Entries(len(w.outposts))[luna].After(cut).Size() == 0 {
+		t.Fatal("the cut misses the sheaf")
+	}
+	w.outposts[luna].share = 0
+	for _, o := range w.outposts {
+		streams := slices.Clone(o.streams())
+		streams[luna] = streams[luna].UpTo(cut)
+		o.holdings.Streams, o.holdings.Incarnations.Closings = streams, closing.Closings{{ID: 1, Cuts: []closing.Cut{{Stream: luna, Count: cut, Opens: 7}}}}
+		o.killLeader(0)
+	}
+	done, another := w.caughtUp(), false
+	took := w.until(time.Hour, func() bool {
+		if k := far.leader; k != nil && k.keeper.sheaves.Store != nil {
+			another = another || slices.ContainsFunc(k.keeper.sheaves.Piles, func(p *sheaf.Pile) bool { return p.Sheaf != nil && p.Sheaf.Hash != voided.Sheaf.Hash })
+		}
+		return done()
+	})
+	if t.Log(took); !another {
+		t.Error("no other sheaf came")
+	}
+	w.run(w.lightTimes(3))
+	if lost := far.streams()[luna].After(cut); lost.Size() > 0 {
+		t.Errorf("Mars has the lost entries %v", lost)
+	}
+	for _, p := range far.leader.keeper.sheaves.Piles {
+		p.Touched -= pilePatience
+	}
+	if w.run(time.Minute); len(far.leader.keeper.sheaves.Piles) > 0 {
+		t.Error("Mars keeps the parity of lost entries")
 	}
 }

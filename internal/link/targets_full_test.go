@@ -25,6 +25,12 @@ func targetCase(name string, seed uint64) conjunction {
 		outageAt(lit, dark, forwardOnly)(w)
 		w.after(lit+dark+time.Second, func() { spells(w) })
 	}
+	var weather func(*world)
+	weather = func(w *world) {
+		lit, dark := scale(time.Hour, r.ExpFloat64()), scale(time.Hour, r.ExpFloat64())
+		outageAt(lit, dark, bothWays)(w)
+		w.after(lit+dark+time.Second, func() { weather(w) })
+	}
 	both := []entry.Outpost{earth1, ceres}
 	c := map[string]conjunction{
 		"steady":  {},
@@ -34,6 +40,7 @@ func targetCase(name string, seed uint64) conjunction {
 		"mute":    {returning: []entry.Outpost{ceres}, during: func(w *world) { w.model(mars, ceres).Weather.Dark = true }},
 		"rhythm":  {during: drawn.start},
 		"spells":  {during: spells},
+		"weather": {rate: 256_000, payments: fullConjunction / 8, during: weather},
 		"half":    {inBlackout: marsLinksBecome(0, 1e6)},
 		"loss-40": {during: worsen(0.4)},
 		"late":    {during: outageAt(late, 2*time.Minute, forwardOnly)},

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -27,25 +26,13 @@ func (l *Link) extra(groups []*Group, now time.Duration) (best Choice) {
 		if surplus > 0 && g.Inherited && g.extraAt == 0 {
 			safety = 0
 		} else if surplus > 0 {
-			safety = l.rank(g.endurance(surplus, l.Dark, now), now).Seconds()
+			safety = g.endurance(surplus, l.Dark, now).Seconds()
 		}
 		if safety < least || safety == least && g.lastAt > groups[best.Group].lastAt {
 			best, least = Choice{Reason: Extra, Group: i, Shards: min(int(max(math.Abs(surplus)/2, needs/extraSteps, few)), max(g.Lacks, few), l.Run)}, safety
 		}
 	}
 	return best
-}
-
-// guardedOutages are the lengths of outage that extras make up for one after the other, on a link that has had none lately. Any
-// is then unlikely, and it pays to finish with the last groups first. Each costs its length for every weave in flight (journal/one-carrier.md).
-var guardedOutages = []time.Duration{0, 32 * time.Second, 130 * time.Second, 310 * time.Second}
-
-// rank rounds a group's endurance down to the last of the guardedOutages that it has reached, where those apply.
-func (l *Link) rank(endurance, now time.Duration) time.Duration {
-	if next, _ := slices.BinarySearch(guardedOutages, endurance+1); next < len(guardedOutages) && len(l.Dark.Since(now-3*l.Delay)) == 0 {
-		return guardedOutages[next-1]
-	}
-	return endurance
 }
 
 // endurance is the shortest time in which more than some surplus of the group's shards left.

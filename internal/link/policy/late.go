@@ -10,13 +10,11 @@ import (
 // late groups are topped up again and again, until they are known to be whole or surely are (journal/bugs/K45.md).
 
 const (
-	// A top-up is repeated at most repeatsPerDelay times in a light time.
-	repeatsPerDelay = 8
-	// Its repeats are also repeatSpacing times as far apart as it and the older ones take to send, and it gets none if that is over half
-	// a light time. The oldest has oldestSpacing, since on a narrow link it alone takes minutes. All together take at most a fifth of the link.
-	repeatSpacing, oldestSpacing = 32, 8
-	// A top-up has surely arrived after sureRepeats, if they span the longest outage of outageMemory light times with half as much again.
-	sureRepeats, outageMemory = 4, 8
+	// A top-up is repeated so many times. The repeats span the longest outage of outageMemory light times with half
+	// as much again, and come at most repeatsPerDelay times in a light time.
+	repeats, outageMemory, repeatsPerDelay = 4, 8, 8
+	// They take at most 1/repeatShare of the link.
+	repeatShare = 14
 	// If the reported loss has risen by steepRise, that is why a group fell short, and its top-up allows for it.
 	steepRise = 0.05
 )
@@ -69,49 +67,27 @@ func (g *Group) attempt(l *Link, shards int, now time.Duration) {
 	a.supplied = a.supplied || g.owed < 1 && g.Counted(l.Dark) >= l.Whole(g)
 }
 
-// cameThrough is how many of a group's shards left in light before the last known outage. No report may show them yet.
-func (l *Link) cameThrough(g *Group) (shards float64) {
-	for _, f := range g.Flights {
-		if len(l.Known.Since(f.End)) > 0 {
-			shards += float64(f.Shards) * l.Known.Lit(f.Span)
-		}
-	}
-	return shards
-}
-
-// repeatLate picks the oldest late group whose repeat is due. A link that keeps a rhythm needs none, since its top-ups leave in the light.
-func (l *Link) repeatLate(groups []*Group, now time.Duration) Choice {
-	if !l.Extras || l.Rhythmic || 2*l.Ahead >= l.Weave {
+// repeatLate picks the oldest late group whose repeat is due. A link that keeps a rhythm needs none, since its top-ups leave
+// in the light. Nor does one with room for a sheaf, which makes up for any of them.
+func (p *Policy) repeatLate(groups []*Group, l *Link, now time.Duration) Choice {
+	if !l.Extras || l.Rhythmic || l.Sheaf || now < p.nextRepeat || 2*l.Ahead >= l.Weave {
 		return Choice{}
 	}
-	var airtime time.Duration
 	longest, blackoutEnd := l.recentOutages(now)
 	for len(groups) > 0 && groups[len(groups)-1].Fresh { // no backlog waits for these
 		groups = groups[:len(groups)-1]
 	}
 	for i, g := range groups {
 		a := &g.attempts
-		sure := a.owed <= 0 && a.repeats >= sureRepeats && g.lastAt-a.toppedUpAt > longest*3/2
-		if a.toppedUpAt == 0 || sure || a.begunAt <= blackoutEnd {
+		if a.toppedUpAt == 0 || a.begunAt <= blackoutEnd {
 			continue
 		}
-		through := l.cameThrough(g)
-		if through >= l.need(g, barely) {
-			continue
+		if a.owed <= 0 && a.repeats < repeats && !g.queued() && now-g.lastAt >= max(longest*3/2/repeats, l.Delay/repeatsPerDelay) {
+			a.owed, a.repeats = min(a.topUp, l.Whole(g)), a.repeats+1
 		}
-		topUp, oldest := min(a.topUp, l.Whole(g)-through), airtime == 0
-		airtime += time.Duration(topUp * float64(l.Shard))
-		gap := repeatSpacing * airtime
-		if oldest {
-			gap = oldestSpacing * airtime
-		} else if gap > l.Delay/2 {
-			break
-		}
-		if a.owed <= 0 && !g.queued() && now-g.lastAt >= max(gap, l.Delay/repeatsPerDelay) {
-			a.owed, a.repeats = topUp, a.repeats+1
-		}
-		if a.owed > 0 {
-			return Choice{Repeat, i, min(int(math.Ceil(a.owed)), l.Run), true}
+		if shards := min(int(math.Ceil(a.owed)), l.Run); shards > 0 {
+			p.nextRepeat = now + repeatShare*time.Duration(shards)*l.Shard
+			return Choice{Repeat, i, shards, true}
 		}
 	}
 	return Choice{}

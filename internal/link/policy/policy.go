@@ -35,9 +35,11 @@ type Link struct {
 	Repeats        Repeats
 	// Extras allows shards that are probably not needed, which pays where a round trip is long.
 	Extras bool
-	Weave  int // how many groups are sent at once
-	Ahead  int // how many queued runs were chosen with Choice.Ahead
-	Run    int // the most shards in a Choice
+	// Sheaf means that the link has lately had room to spare, and has given it to a sheaf.
+	Sheaf bool
+	Weave int // how many groups are sent at once
+	Ahead int // how many queued runs were chosen with Choice.Ahead
+	Run   int // the most shards in a Choice
 	// WholeWeave is the shards of the largest backlog whose laps weave all groups together.
 	WholeWeave int
 }
@@ -115,7 +117,8 @@ type Choice struct {
 // Policy is one link's memory between choices.
 type Policy struct {
 	Laps
-	look int
+	look       int
+	nextRepeat time.Duration
 }
 
 // Look has the next choice weigh every fresh group again. A long link has a thousand of them, which seldom need anything.
@@ -127,7 +130,7 @@ func (p *Policy) Next(groups []*Group, l *Link, now time.Duration) Choice {
 		return c
 	}
 	if !p.Repeating() { // laps repeat every group
-		if c := l.repeatLate(groups, now); c.Reason != Nothing {
+		if c := p.repeatLate(groups, l, now); c.Reason != Nothing {
 			return c
 		}
 	}

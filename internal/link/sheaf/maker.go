@@ -13,7 +13,7 @@ import (
 
 const (
 	// A batch of parity is 1/batchesPerSheaf of the sheaf, and takes one reading of it. Smaller ones cost less disk and more CPU.
-	batchesPerSheaf = 8
+	batchesPerSheaf = 4
 	// One shard in listEvery is a part of the list of members. A few hundred may be all the parity that an outage calls for.
 	listEvery = 256
 )
