@@ -3,14 +3,40 @@
 package link
 
 import (
+	"flag"
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
+
+var targetSeeds = flag.Uint64("target-seeds", 1, "how many seeds TestFullTrouble/targets runs")
+
+// targetTrouble gives the figures of docs/performance.md. Each limit is the worst that a seed may take, as a share of its floor.
+func targetTrouble(t *testing.T) {
+	for name, limit := range map[string]float64{
+		"steady": 1.07, "hiccups": 1.1, "two": 1.08, "two-200": 1.08, "mute": 1.1, "rhythm": 1.2, "spells": 1.2, "half": 1.13, "loss-40": 1.13, "late": 1.1, "weather": 1.4,
+	} {
+		for seed := range *targetSeeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				o := targetCase(name, seed).run(t)
+				t.Logf("%s: %v; a perfect code takes %.3f times the floor", t.Name(), o, float64(o.ideal)/float64(o.trueFloor))
+				withinLimit(t, o.took, scale(o.trueFloor, limit))
+			})
+		}
+	}
+}
+
+func growingTrouble(t *testing.T) {
+	t.Parallel()
+	took, floor, overCoded := growingBacklog(t, 1, 1, func(*world) {})
+	t.Logf("%.3f times the floor, and %.2f bytes for each coded byte", float64(took)/float64(floor), overCoded)
+	withinLimit(t, took, scale(floor, 1.1))
+}
 
 // targetCase is a full conjunction at real speed. The seed draws the trouble, and where the senders' laps stand when the links return.
 func targetCase(name string, seed uint64) conjunction {
@@ -48,51 +74,4 @@ func targetCase(name string, seed uint64) conjunction {
 	c.shrink, c.thin, c.loss, c.lightTimes, c.farOnly, c.seed = 1, 1, 0.02, 1.3+2*r.Float64(), true, seed
 	c.file = func(n *network.Network) { n.Speed = 1 }
 	return c
-}
-
-// hiccups is what a busy host did to a steady link on real machines: a few spells of loss, each over in a minute, and a change of leader.
-func hiccups(r *rand.Rand) func(*world) {
-	return func(w *world) {
-		for range 3 {
-			lossySpell(w, earth1, mars, time.Duration(20+r.IntN(80))*time.Minute, 0.22)
-		}
-		killAt(earth1, 1+3*r.Float64())(w)
-	}
-}
-
-func lossySpell(w *world, from, to entry.Outpost, at time.Duration, loss float64) {
-	w.after(at, func() { w.model(from, to).Weather.Loss = loss })
-	w.after(at+time.Minute, func() { w.model(from, to).Weather.Loss = 0.02 })
-}
-
-// growingBacklog makes a conjunction's payments in 134 minutes, as the benchmark does, which nearly fills Ceres's lit link.
-// It gives the time until Ceres has them, the least that this could be, and the link's bytes for each coded byte.
-func growingBacklog(t testing.TB, seed uint64, thin float64, during func(*world)) (took, floor time.Duration, overCoded float64) {
-	const making = 134 * time.Minute
-	net, r := network.Reference(), rand.New(rand.NewPCG(seed, 4))
-	net.Links = slices.DeleteFunc(net.Links, func(l network.Link) bool { return l.From == mars || l.To == mars })
-	for i := range net.Links {
-		if l := &net.Links[i]; isLong(*l) {
-			l.Rate = int64(float64(l.Rate) / thin)
-		}
-	}
-	w := newWorld(t, net, 1, seed, Options{GroupBlocks: int(256 / min(thin, 4))})
-	w.rate = peakRate / thin
-	w.run(time.Hour)
-	during(w)
-	if seed%2 == 1 {
-		lossySpell(w, earth2, ceres, time.Duration(40+r.IntN(60))*time.Minute, 0.14)
-	}
-	link := w.model(earth2, ceres)
-	before := link.Counters.Sent.Bytes
-	w.rate = fullConjunction / thin / making.Seconds()
-	w.run(making)
-	w.rate = peakRate / thin
-	counts := make([]entry.Number, len(w.outposts))
-	for _, s := range []entry.Outpost{earth1, earth2, luna} {
-		counts[s] = w.outposts[s].streams().Count(s)
-	}
-	took = making + w.until(12*time.Hour, func() bool { return w.outposts[ceres].holdsAll(counts) })
-	coded := float64(counts[earth1]+counts[earth2]+counts[luna]) * blockBytes
-	return took, making + net.LightTime(earth1, ceres), float64(link.Counters.Sent.Bytes-before) / coded
 }

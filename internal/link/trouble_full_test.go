@@ -15,6 +15,8 @@ import (
 func TestFullTrouble(t *testing.T) {
 	t.Run("drawn", drawnTrouble)
 	t.Run("relay", relayTrouble)
+	t.Run("growing", growingTrouble)
+	t.Run("targets", targetTrouble)
 	const roundTrip = 2*marsLight + 2*time.Minute
 	slow := func(by int64) func(*world) { return marsLinksBecome(0, 2e6/by) }
 	dip := func(w *world) {

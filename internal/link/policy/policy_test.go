@@ -92,6 +92,22 @@ func TestForecastFollowsASteepRiseOnlyOnceItHasLasted(t *testing.T) {
 	}
 }
 
+func TestForecastPassesOverAMinuteOfLoss(t *testing.T) {
+	var f Forecast
+	for now := time.Duration(0); now < time.Hour; now += time.Second {
+		reported, want := 0.02, 0.02
+		if now >= 10*time.Minute && now < 11*time.Minute {
+			reported = 0.08
+		}
+		if now >= 30*time.Minute {
+			reported, want = 0.08, 0.08
+		}
+		if got := f.Follow(erasure.Loss{Rate: reported}, 44*time.Minute, now).Rate; got != want && (now < 30*time.Minute || now > 34*time.Minute) {
+			t.Fatalf("at %v it counts on %v, want %v", now, got, want)
+		}
+	}
+}
+
 // trial counts shards over a link whose loss and outages the policy is never told in advance. It gives
 // the seconds until all have arrived, and the least in which they could have.
 func trial(groupCount int, arrives float64, lit, dark int, heard bool) (took, floor int) {
