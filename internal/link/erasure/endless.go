@@ -31,7 +31,7 @@ func Extend(data []byte, size, first, count int) []byte {
 		for run := 0; run*m*size < len(data); run++ {
 			clear(work[copy(work, data[run*m*size:]):])
 			f.interpolate(work, size, run*m)
-			f.power(int(f.log[f.point(at/n)])-int(f.log[f.point(at/m^run)])).addProducts(out, work, size)
+			f.power(int(f.log[f.point(at/n)])-int(f.log[f.point(at/m^run)])).mix(onlyAdd, out, work, size)
 		}
 		f.evaluate(out, size, at)
 	}
@@ -109,5 +109,5 @@ func (f *field) interpolateFirst(shards []byte, size, at, few int) {
 	}
 	f.interpolateFirst(low, size, at, few)
 	copy(high, low)
-	f.twist(low, high, size, at/half)
+	f.point(at/half).factor().mix(onlyAdd, low, high, size)
 }

@@ -3,7 +3,7 @@
 //
 // It is the additive FFT code of Lin, Chung and Han. The reedsolomon library
 // has that code too, but keeps 74 MiB of tables for it, so only the library's
-// GF(2^8) vector kernels are used here.
+// GF(2^8) vector kernels are used here, on processors for which there is no assembly.
 //
 // Shards lie back to back in one slice, and their size must be even.
 package erasure
@@ -123,8 +123,7 @@ func (f *field) evaluate(shards []byte, size, at int) {
 	}
 	low, high := shards[:len(shards)/2], shards[len(shards)/2:]
 	half := len(low) / size
-	f.twist(low, high, size, at/half)
-	add(high, low)
+	f.point(at/half).factor().mix(forward, low, high, size)
 	f.evaluate(low, size, at)
 	f.evaluate(high, size, at+half)
 }
@@ -138,11 +137,5 @@ func (f *field) interpolate(shards []byte, size, at int) {
 	half := len(low) / size
 	f.interpolate(low, size, at)
 	f.interpolate(high, size, at+half)
-	add(high, low)
-	f.twist(low, high, size, at/half)
-}
-
-// twist adds each high shard, times the given point, to its low shard.
-func (f *field) twist(low, high []byte, size, point int) {
-	f.point(point).factor().addProducts(low, high, size)
+	f.point(at/half).factor().mix(backward, low, high, size)
 }

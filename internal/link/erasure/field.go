@@ -81,30 +81,40 @@ type factor struct{ u, v, towerV byte }
 
 func (e element) factor() factor { return factor{byte(e), byte(e >> 8), times(tower, byte(e>>8))} }
 
-// addProduct adds c times src to dst.
-func (c factor) addProduct(dst, src []byte) {
-	if c.v == 0 {
-		if c.u != 0 {
-			kernel.GalMulSliceXor(c.u, src, dst)
-		}
+// mixing is what to do besides adding a product of src to dst.
+type mixing int
+
+const (
+	onlyAdd  mixing = iota
+	forward         // dst is then added to src
+	backward        // dst is first added to src, which undoes forward
+)
+
+// mix adds c times src to dst, for shards that lie back to back.
+func (c factor) mix(how mixing, dst, src []byte, size int) {
+	if c.mixQuickly(how, dst, src, size) {
 		return
 	}
-	half := len(src) / 2
-	kernel.GalMulSliceXor(c.u, src[:half], dst[:half])
-	kernel.GalMulSliceXor(c.towerV, src[half:], dst[:half])
-	kernel.GalMulSliceXor(c.v, src[:half], dst[half:])
-	kernel.GalMulSliceXor(c.u^c.v, src[half:], dst[half:])
+	if how == backward {
+		add(src, dst)
+	}
+	if c.v == 0 && c.u != 0 { // both halves of a shard get the same treatment, so one call does all
+		kernel.GalMulSliceXor(c.u, src, dst)
+	}
+	for i, half := 0, size/2; c.v != 0 && i < len(dst); i += size {
+		to, from := dst[i:][:size], src[i:][:size]
+		kernel.GalMulSliceXor(c.u, from[:half], to[:half])
+		kernel.GalMulSliceXor(c.towerV, from[half:], to[:half])
+		kernel.GalMulSliceXor(c.v, from[:half], to[half:])
+		kernel.GalMulSliceXor(c.u^c.v, from[half:], to[half:])
+	}
+	if how == forward {
+		add(src, dst)
+	}
 }
 
-// addProducts is addProduct for shards that lie back to back.
-func (c factor) addProducts(dst, src []byte, size int) {
-	if c.v == 0 { // both halves of a shard get the same treatment, so one call does all
-		size = len(dst)
-	}
-	for i := 0; i < len(dst); i += size {
-		c.addProduct(dst[i:][:size], src[i:][:size])
-	}
-}
+// addProduct adds c times one shard to another.
+func (c factor) addProduct(dst, src []byte) { c.mix(onlyAdd, dst, src, len(dst)) }
 
 // power is the element with the given logarithm, which may be negative.
 func (f *field) power(log int) factor { return f.exp[(log%units+units)%units].factor() }
