@@ -332,7 +332,7 @@ func (l *Ledger) takeEffect(in *arrival, final *finality) error {
 		credits = append(credits, l.adviser.InstallAdded(&in.added)...)
 		l.recordRise(last)
 	}
-	if l.format.Get() >= Format7 { // last, since an account that is used after it has to wait for its shard
+	if l.format.Get() >= Format7 { // last, since an account that is used after it has to be brought up to date
 		l.accounts.Install(append(credits, in.prepared, final.prepared)...)
 	}
 	l.work += (final.summed.Entries + final.summed.Listed) / summedPerWork

@@ -22,8 +22,8 @@ const (
 	// Shards wait in memory until the next tick or until there are flushBytes of them, unless their group is small. Beyond
 	// their share of memory the disk has fallen behind, and they are dropped.
 	flushBytes = 1 << 20
-	// firstChunkBytes holds the largest datagram.
-	firstChunkBytes = 64 << 10
+	// firstChunkBytes holds the largest shard. An idle keeper gives its chunk up, so most are never filled.
+	firstChunkBytes = 4 << 10
 	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
 	// a disk that is nearly full they shrink to minKeptBytes, which still holds a weave.
 	maxKeptBytes, minKeptBytes = 4 << 30, 128 << 20

@@ -20,7 +20,7 @@ type Moves struct {
 	len int
 }
 
-// Shards is how many parts the moves are listed in. A payment may have to wait for one, and more would make the listing miss the cache.
+// Shards is how many parts the moves are listed in. A payment may have to search one, and more would make the listing miss the cache.
 const Shards = 1024
 
 // shardUnit neighbouring accounts share a shard, since their rows and their pages of credits are neighbours too.
@@ -115,6 +115,17 @@ func (ms *Moves) Of(shard int) []Move {
 		return nil
 	}
 	return ms.shards[shard]
+}
+
+// AppendNaming appends one account's moves, in order.
+func (ms *Moves) AppendNaming(dst []Move, a entry.Account) []Move {
+	wanted := uint32(a) &^ shardMask
+	for _, m := range ms.Of(ShardOf(a)) {
+		if m.of&^shardMask == wanted {
+			dst = append(dst, m)
+		}
+	}
+	return dst
 }
 
 // All goes through the moves, shard by shard.

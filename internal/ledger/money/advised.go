@@ -44,7 +44,7 @@ func (as *Accounts) advisedAt(id entry.Account) advised {
 	if id.Home() != as.home {
 		return advised{}
 	}
-	as.table.update(id)
+	defer as.table.hold(id).release()
 	return as.cleared.get(id.Number())
 }
 
@@ -55,6 +55,7 @@ func (as *Accounts) ahead(id entry.Account, c advised) entry.Total {
 
 // advise replaces an account's advised credits, and changes what it can spend to match.
 func (as *Accounts) advise(id entry.Account, old, to advised) {
+	as.table.updateShard(id)
 	a := as.change(id)
 	as.shown = as.shown.plus(as.readvise(id, a, as.high.sums(id, a).credits, old, to, as.cleared.admit(to.advice, to.withdrawn), table.Now))
 }

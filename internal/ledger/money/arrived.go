@@ -15,7 +15,7 @@ func (as *Accounts) arrivedAt(id entry.Account) arrived {
 	if id.Home() != as.home {
 		return arrived{}
 	}
-	as.table.update(id)
+	defer as.table.hold(id).release()
 	return as.arrivals.get(id.Number())
 }
 
@@ -80,6 +80,7 @@ func (as *Accounts) Arrive(credits []advice.Credit) {
 
 // setArrived replaces an account's arrived credits, and changes what it can spend to match.
 func (as *Accounts) setArrived(id entry.Account, old, to arrived) {
+	as.table.updateShard(id)
 	a := as.change(id)
 	as.shown = as.shown.plus(as.rearrive(id, a, as.high.sums(id, a).credits, old, to, table.Now))
 }

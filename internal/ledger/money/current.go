@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 )
 
-// currentTable is the accounts' table.Table with every step in effect. It installs the shard that is due before it gives out a row.
+// currentTable is the accounts' table.Table with every step in effect. It installs what is due to a row before it gives that out.
 type currentTable struct {
 	// stored may lack some of due.
 	stored table.Table[Account]
@@ -22,7 +22,18 @@ type currentTable struct {
 }
 
 // update brings one account's row up to date.
-func (t *currentTable) update(id entry.Account) {
+func (t *currentTable) update(id entry.Account) { t.hold(id).release() }
+
+// hold is update for a caller that goes on to read the account's advised or arrived credits, and then releases the result.
+func (t *currentTable) hold(id entry.Account) *shardState {
+	if due := t.due.Load(); due != nil {
+		return due.hold(id)
+	}
+	return nil
+}
+
+// updateShard is update for a caller that will change those credits, or use many rows of the account's shard.
+func (t *currentTable) updateShard(id entry.Account) {
 	if due := t.due.Load(); due != nil {
 		due.install(history.ShardOf(id))
 	}
@@ -57,7 +68,7 @@ func (t *currentTable) All() iter.Seq2[entry.Account, *Account] {
 func (t *currentTable) read(ids []entry.Account, visit func(i int, a *Account)) {
 	for i := 0; i < len(ids) && t.due.Load() != nil; i++ {
 		if i == 0 || history.ShardOf(ids[i]) != history.ShardOf(ids[i-1]) {
-			t.update(ids[i])
+			t.updateShard(ids[i])
 		}
 	}
 	t.growing.RLock()

@@ -9,8 +9,8 @@ import (
 )
 
 // A step of a catch-up changes hundreds of thousands of accounts, and each change misses the cache. No payment should wait for that.
-// So Install only declares a step to be in effect. It reaches the rows a shard at a time: in the background,
-// or as soon as anyone asks for an account of that shard. No caller can tell the difference (journal/one-row.md).
+// So Install only declares a step to be in effect. It reaches the rows a shard at a time, in the background.
+// An account that is asked for meanwhile goes ahead by itself. No caller can tell the difference (journal/one-row.md).
 
 // Prepared is some moves or credits that are ready to be installed.
 type Prepared struct {

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 )
 
-// poster adds one shard of a step to the rows, in place. It may run beside anything that doesn't use that shard.
+// poster adds one shard of a step to the rows, in place. It may run beside anything that uses neither that shard's pages nor the rows that it changes.
 type poster struct {
 	as      *Accounts
 	rows    *table.List[Account]
@@ -18,6 +18,8 @@ type poster struct {
 	when    table.When
 	unsaved table.Bits
 	frozen  bool
+	// skipped has the accounts that have had their part already.
+	skipped accountList
 	// added is what the hashes have gained beyond what the moves' weights foretold.
 	added hashes
 }
@@ -59,6 +61,9 @@ func (p *poster) moves(shard int, moves []history.Move, final bool) {
 		id, a := m.Account(shard), coming[uint(i)%postingLead]
 		if later := i + postingLead; later < len(moves) {
 			coming[uint(i)%postingLead] = p.fetch(moves[later].Account(shard))
+		}
+		if p.skipped.has(id) {
+			continue
 		}
 		p.touch(id, a.row)
 		amount, small := m.Small()
@@ -106,15 +111,21 @@ func (p *poster) move(id entry.Account, a *Account, m history.Move, final bool) 
 // credits gives own accounts a run of arrived or advised credits.
 func (p *poster) credits(r *creditRun) {
 	for i, credit := range r.credits {
-		id := credit.Account
 		soon, _ := Upcoming(r.credits, i)
-		p.fetch(soon.Account)
-		a := p.fetch(id)
-		p.touch(id, a.row)
-		e := p.edit(id, a.Account)
-		p.added = p.added.plus(p.credit(r, i, a.Account, e.credits))
-		p.store(id, a.Account, &e, 0)
+		if p.fetch(soon.Account); !p.skipped.has(credit.Account) {
+			p.give(r, i)
+		}
 	}
+}
+
+// give gives one of them to its account.
+func (p *poster) give(r *creditRun, i int) {
+	id := r.credits[i].Account
+	a := p.fetch(id)
+	p.touch(id, a.row)
+	e := p.edit(id, a.Account)
+	p.added = p.added.plus(p.credit(r, i, a.Account, e.credits))
+	p.store(id, a.Account, &e, 0)
 }
 
 // credit gives one of them to a row that has those final credits. It gives what that adds to the hashes beside the row's own.
