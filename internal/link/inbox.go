@@ -49,6 +49,7 @@ type heardPiece struct {
 	heard, takenAt time.Duration
 	forwardedAtAge time.Duration
 	offers         int
+	turn           entry.Stamp // about its stamp if it waits for older pieces, or else 0 (level.go)
 	taken          bool
 	suspect        bool // it contradicts what is held
 }
@@ -111,15 +112,6 @@ func (b *inbox) hasAny(t group.Track, r entry.Range) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return p.track() == t && p.First <= r.Last && p.Last() >= r.First })
-}
-
-// hasRoom reports whether a group should be added. Groups are safe on disk, so only enough of them
-// wait here to keep the steps full. More would make Take give more than it is asked for, and
-// payments queue in the log behind a large command (journal/tails.md).
-func (b *inbox) hasRoom() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.untakenBytes() < b.limit/8
 }
 
 func listed(pieces []heardPiece, p *heardPiece) bool {
@@ -212,12 +204,12 @@ func (b *inbox) takeBacklog(maxBytes int, now time.Duration) (in Inbound, more b
 }
 
 func (b *inbox) takePieces(maxBytes int, now time.Duration, kinds ...func(*heardPiece) bool) (in Inbound, more bool) {
+	untaken := b.inTurn()
 	if maxBytes > 0 {
-		maxBytes = max(maxBytes, min(b.untakenBytes()/drainTakes, maxTake))
+		maxBytes = max(maxBytes, min(promptBytes(untaken)/drainTakes, maxTake))
 	}
 	for _, wanted := range kinds {
-		for i := range b.pieces {
-			p := &b.pieces[i]
+		for _, p := range untaken {
 			if p.taken || !wanted(p) {
 				continue
 			}
@@ -237,9 +229,10 @@ func (b *inbox) takePieces(maxBytes int, now time.Duration, kinds ...func(*heard
 	return in, more && len(in.Pieces)+len(in.Parcels) > 0
 }
 
-func (b *inbox) untakenBytes() (bytes int) {
-	for i := range b.pieces {
-		if p := &b.pieces[i]; !p.taken {
+// promptBytes leaves out the pieces that wait their turn. No more of those come until they have gone.
+func promptBytes(pieces []*heardPiece) (bytes int) {
+	for _, p := range pieces {
+		if p.turn == 0 {
 			bytes += len(p.Data)
 		}
 	}
@@ -315,8 +308,10 @@ func (b *inbox) ready() bool {
 func (b *inbox) lag(now time.Duration) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.pieces) == 0 {
-		return 0
+	for i := range b.pieces {
+		if p := &b.pieces[i]; p.turn == 0 { // reports show any other as part of a whole group
+			return now - p.heard
+		}
 	}
-	return now - b.pieces[0].heard
+	return 0
 }

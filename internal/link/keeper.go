@@ -176,7 +176,7 @@ func (k *keeper) work() {
 	if k.sheafBytes.Store(k.sheaves.Bytes()); stepped {
 		k.wake()
 	}
-	if !k.handing.Load() && k.inbox.hasRoom() {
+	if !k.handing.Load() {
 		k.handOn(view, now)
 	}
 	k.publish(sheaves)
@@ -237,11 +237,11 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 		}
 	}
 	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
-		return g.Blocks() <= freshBlocks && first[g.Track].Blocks() > freshBlocks
+		return g.Blocks() <= freshBlocks && first[g.Track].Blocks() > freshBlocks && k.inbox.hasRoom(g.Cell)
 	})
 	if i < 0 {
 		i = slices.IndexFunc(ready, func(g *kept.Group) bool {
-			return g == first[g.Track] || g.Blocks() == 1 || first[g.Track].Lacks > 0 && now-g.Touched > k.timing.flood
+			return (g == first[g.Track] || g.Blocks() == 1 || first[g.Track].Lacks > 0 && now-g.Touched > k.timing.flood) && k.inbox.hasRoom(g.Cell)
 		})
 	}
 	if i < 0 {
@@ -260,8 +260,11 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 		return
 	}
 	k.handing.Store(true)
+	entries, levelled := levellingOf(g.Cell, p.pieces)
 	k.control.Post(func() {
-		k.accept(payload{pieces: p.pieces, parcels: p.parcels, labels: p.labels}, frame.Backlog)
+		if k.accept(payload{pieces: p.pieces, parcels: p.parcels, labels: p.labels}, frame.Backlog); levelled {
+			k.inbox.level(entries)
+		}
 		k.handing.Store(false)
 		k.wake()
 	})
