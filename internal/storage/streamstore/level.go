@@ -10,7 +10,7 @@ import (
 )
 
 // KeepLevel has later Offers spend their budget on the entries with the lowest stamps. The history's merge wants those
-// next, and so finds them still decoded (journal/overlap.md). Earlier formats take in other entries, so all replicas
+// next, and so finds them still decoded (journal/overlap.md). They also take in fewer openings at a time. Earlier formats take in other entries, so all replicas
 // must make this call at the same point (R13). No Offer may be running, and no checkpoint keeps the setting.
 func (s *Store) KeepLevel() { s.level = true }
 

@@ -84,3 +84,22 @@ func TestAMergedBlockLeavesTheCacheBeforeOneThatWaits(t *testing.T) {
 		t.Fatal("the block that waits must be decoded again")
 	}
 }
+
+func TestALevelOfferTakesFewOpeningsAtATime(t *testing.T) {
+	kinds := []entry.Kind{entry.Open, entry.Rename, entry.Payment}
+	for i, want := range []entry.Number{2, 2, 9} {
+		stream := streamOf(9*block.Size, func(int) (entry.Kind, string) { return kinds[i], "Ada" })
+		s := openReading(t, true)
+		s.KeepLevel()
+		in := offer(t, s, stream.blocks...)
+		if got := s.View().Count(1) / block.Size; got != want {
+			t.Errorf("an Offer took %d blocks of %s, want %d", got, kinds[i], want)
+		}
+		for in.More {
+			in = offer(t, s)
+		}
+		if got := s.View().Count(1); got != stream.count() {
+			t.Errorf("the Offers ended at %s %d", kinds[i], got)
+		}
+	}
+}

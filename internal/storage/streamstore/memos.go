@@ -12,6 +12,18 @@ import (
 // which entries a step takes in, so it is part of the format. It has room for 262,144 names of 32 bytes.
 const maxKeptBytes = 8 << 20
 
+// From format 7 on, an entry that opens, closes or renames an account counts as accountWeight more. The ledger
+// gives those effect one by one while payments wait, so a step should have only a few blocks of them.
+const accountWeight = 1 << 10
+
+// weight is how much of maxKeptBytes a run uses up.
+func (s *Store) weight(run Run) int {
+	if s.level {
+		return run.keptBytes + accountWeight*run.accounts
+	}
+	return run.keptBytes
+}
+
 // heldRun is the run as Held reports it.
 func (r *Readable) heldRun(run Run) Run {
 	if !r.readsMemos() { // the logs of earlier formats must replay to the answers that they gave
@@ -42,7 +54,7 @@ func (run Run) withoutLongMemos(keptBytes int, keeps func(entry.Kind) bool) Run 
 
 // countKept ends the stream's part of the Offer once its runs have used up its share of maxKeptBytes. It reports whether they have.
 func (o *streamOffer) countKept(run Run) (full bool) {
-	if o.mayKeep -= run.keptBytes; o.mayKeep > 0 || !o.store.readable.readsMemos() {
+	if o.mayKeep -= o.store.weight(run); o.mayKeep > 0 || !o.store.readable.readsMemos() {
 		return false
 	}
 	o.limit = o.count

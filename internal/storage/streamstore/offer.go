@@ -42,6 +42,8 @@ type Run struct {
 	Parked bool
 	// keptBytes is the size of the memos and extra fields in the run's piece, other than those of payments.
 	keptBytes int
+	// accounts counts the entries of that piece which open, close or rename an account.
+	accounts int
 }
 
 // part cuts the numbers r out of the run.

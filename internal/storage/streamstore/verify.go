@@ -20,21 +20,22 @@ func (o *streamOffer) checkHeld(p block.Piece) error {
 }
 
 // examineSome examines candidates from the start of the batch in parallel, until about
-// o.room bytes are decoded. It gives those that it examined.
+// o.room bytes are decoded, or enough to end the Offer. It gives those that it examined.
 func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candidate {
 	if len(batch) == 1 {
 		batch[0].examine(m, o.store)
 		return batch
 	}
-	var next, size atomic.Int64
+	var next, size, weight atomic.Int64
 	o.store.parallel(min(len(batch), scanWidth), func(int) {
-		for size.Load() < int64(o.room) {
+		for size.Load() < int64(o.room) && weight.Load() < int64(max(o.mayKeep, 1)) {
 			i := int(next.Add(1)) - 1
 			if i >= len(batch) {
 				return
 			}
 			batch[i].examine(m, o.store)
 			size.Add(int64(batch[i].size))
+			weight.Add(int64(o.store.weight(batch[i].run)))
 		}
 	})
 	return batch[:min(int(next.Load()), len(batch))]
@@ -88,7 +89,9 @@ func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last ent
 		if kind := h.Kind(); kind != entry.Payment {
 			opens, run.Chooses = opens || kind == entry.Open, run.Chooses || kind == entry.Choice
 			run.Manages = run.Manages || kind > entry.Choice
-			run.keptBytes += h.Size() - entry.CanonicalHeader
+			if run.keptBytes += h.Size() - entry.CanonicalHeader; kind == entry.Open || kind == entry.Close || kind == entry.Rename {
+				run.accounts++
+			}
 		}
 	}
 	run.Stream, run.First, run.Count, run.Entries, run.Opens, run.Flags = p.Stream, p.First, p.Count, s.packed, opens, flags
