@@ -75,7 +75,7 @@ var callersLeast int64
 
 // The ledger's parts.
 var (
-	// Accounts is 60 bytes for a row, and the rest for its advised credits, which take 12, and for the chunks of advices.
+	// Accounts is 60 bytes for a row, and the rest for its advised and arrived credits, which take 8 to 16, and for the chunks of advices.
 	Accounts = declare(Part{Name: "accounts", Each: Account, Least: 76})
 	// Sums is the moves of both halves of two steps, with the slack of their slices, and the rows in which a small network sums them first.
 	// It grows no further beyond mostSummed accounts.

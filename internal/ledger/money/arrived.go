@@ -126,7 +126,7 @@ func (as *Accounts) ForgetArrived() {
 // SpentMoreThanArrived reports whether some account has yet to get back all that a withdrawal had to leave it.
 func (as *Accounts) SpentMoreThanArrived() bool {
 	as.Finish()
-	for n := range as.arrivals.extras.All() {
+	for n := range as.arrivals.anySpent {
 		if r := as.arrivals.get(n); r.cleared.Less(r.spent) {
 			return true
 		}

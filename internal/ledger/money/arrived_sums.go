@@ -33,49 +33,47 @@ func (r arrived) hash(id entry.Account) uint64 {
 	return xxh3.HashSeed(b[:], uint64(id))
 }
 
-// arrivedSums is the part of the own accounts' rows that has their arrived credits (R21). It takes 8 bytes
+// arrivedSums is the part of the own accounts' rows that has their arrived credits (R21). It takes 4 bytes
 // for an account that has had any since all were last final.
 type arrivedSums struct {
-	// rows has the low 64 bits of cleared. Every number in extras has a row.
-	rows   *table.Paged[uint64]
-	extras *table.Paged[arrivedExtra]
+	// rows has the low 32 bits of cleared, and upper the rest with spent. Every number in upper has a row.
+	rows  *table.Paged[uint32]
+	upper upperDigits
 }
 
-// arrivedExtra is what few accounts need.
-type arrivedExtra struct {
-	high  uint64
-	spent entry.Total
-}
+func newArrivedSums() arrivedSums { return arrivedSums{new(table.Paged[uint32]), newUpperDigits()} }
 
-func newArrivedSums() arrivedSums {
-	return arrivedSums{new(table.Paged[uint64]), new(table.Paged[arrivedExtra])}
-}
-
-func (s arrivedSums) get(n uint32) arrived {
-	low, found := s.rows.Get(n)
-	if !found {
-		return arrived{}
+func (s *arrivedSums) get(n uint32) (r arrived) {
+	if lowest, found := s.rows.Get(n); found {
+		r.cleared, r.spent = s.upper.get(n, lowest)
 	}
-	extra, _ := s.extras.Get(n)
-	return arrived{entry.Total{Hi: extra.high, Lo: low}, extra.spent}
+	return r
 }
 
 // replace changes an account's sums, which the caller has just read. It gives what that adds to the hashes.
-func (s arrivedSums) replace(id entry.Account, old, to arrived, when table.When) hashes {
+func (s *arrivedSums) replace(id entry.Account, old, to arrived, when table.When) hashes {
 	if old == to {
 		return hashes{}
 	}
-	s.rows.Set(id.Number(), to.cleared.Lo, 0, when)
-	if extra := (arrivedExtra{to.cleared.Hi, to.spent}); extra != (arrivedExtra{}) {
-		s.extras.Set(id.Number(), extra, 0, when)
-	} else {
-		s.extras.Delete(id.Number(), when)
+	if s.rows.Set(id.Number(), uint32(to.cleared.Lo), 0, when); needsUpper(old.cleared, old.spent) || needsUpper(to.cleared, to.spent) {
+		s.upper.set(id.Number(), to.cleared, to.spent, 0, when)
 	}
 	return hashes{arrived: to.hash(id) - old.hash(id)}
 }
 
+// anySpent goes through the numbers whose spent sums aren't zero, some of them more than once.
+func (s *arrivedSums) anySpent(yield func(uint32) bool) {
+	for _, digits := range s.upper[secondTotal:] {
+		for n := range digits.All() {
+			if !yield(n) {
+				return
+			}
+		}
+	}
+}
+
 // all goes through the numbers whose sums aren't zero. The caller may replace those that it has been given.
-func (s arrivedSums) all(yield func(uint32, arrived) bool) {
+func (s *arrivedSums) all(yield func(uint32, arrived) bool) {
 	for n := range s.rows.All() {
 		if r := s.get(n); r != (arrived{}) && !yield(n, r) {
 			return
@@ -84,9 +82,9 @@ func (s arrivedSums) all(yield func(uint32, arrived) bool) {
 }
 
 // freeze gives the sums as they are now, until they are passed to thaw.
-func (s arrivedSums) freeze() arrivedSums { return arrivedSums{s.rows.Freeze(), s.extras.Freeze()} }
+func (s *arrivedSums) freeze() arrivedSums { return arrivedSums{s.rows.Freeze(), s.upper.freeze()} }
 
-func (s arrivedSums) thaw(frozen arrivedSums) {
+func (s *arrivedSums) thaw(frozen arrivedSums) {
 	s.rows.Thaw(frozen.rows)
-	s.extras.Thaw(frozen.extras)
+	s.upper.thaw(&frozen.upper)
 }

@@ -10,67 +10,60 @@ import (
 )
 
 // advisedSums is the part of the own accounts' rows that says what advices have told them, until the final history
-// has passed those (R15). It takes 12 bytes for an account that has an advice, and nothing for any other.
+// has passed those (R15). It takes 8 bytes for an account that has an advice, 4 more for later credits, and nothing for any other.
 type advisedSums struct {
-	// rows are ranked by the stamps of their advices.
+	// rows and upper are ranked by the stamps of their advices. upper has the total and the later credits.
 	rows    *table.Paged[advisedRow]
-	extras  *table.Paged[advisedExtra]
+	upper   upperDigits
 	headers []*advice.Header
 }
 
 func newAdvisedSums() advisedSums {
-	return advisedSums{rows: new(table.Paged[advisedRow]), extras: new(table.Paged[advisedExtra])}
+	return advisedSums{rows: new(table.Paged[advisedRow]), upper: newUpperDigits()}
 }
 
 // freeze gives the sums as they are now, until they are passed to thaw.
 func (s *advisedSums) freeze() advisedSums {
-	return advisedSums{s.rows.Freeze(), s.extras.Freeze(), slices.Clone(s.headers)}
+	return advisedSums{s.rows.Freeze(), s.upper.freeze(), slices.Clone(s.headers)}
 }
 
 func (s *advisedSums) thaw(frozen *advisedSums) {
 	s.rows.Thaw(frozen.rows)
-	s.extras.Thaw(frozen.extras)
+	s.upper.thaw(&frozen.upper)
 }
 
 type advisedRow struct {
-	// total has the low 64 bits in halves, since whole words would pad the row.
-	total [2]uint32
+	// lowest is the low 32 bits of the total.
+	lowest uint32
 	// header is a place in headers, above these flags.
 	header uint32
 }
 
-func (r advisedRow) low() uint64 { return uint64(r.total[1])<<32 | uint64(r.total[0]) }
-
 const (
 	isWithdrawn = 1 << iota
-	hasExtra
+	// hasMore means in memory that the row has upper digits, and in a checkpoint that it has a high word or later credits.
+	hasMore
 	advisedFlagBits = iota
 )
 
-// advisedExtra is what few advised accounts need.
-type advisedExtra struct {
-	high  uint64
-	later entry.Total
+func (s *advisedSums) totals(n uint32, r advisedRow) (total, later entry.Total) {
+	if r.header&hasMore != 0 {
+		return s.upper.get(n, r.lowest)
+	}
+	return entry.Total{Lo: uint64(r.lowest)}, entry.Total{}
 }
 
 func (s *advisedSums) unpack(n uint32, r advisedRow) advised {
-	c := advised{
-		total:  entry.Total{Lo: r.low()},
-		advice: s.headers[r.header>>advisedFlagBits], withdrawn: r.header&isWithdrawn != 0,
-	}
-	if r.header&hasExtra != 0 {
-		extra, _ := s.extras.Get(n)
-		c.total.Hi, c.later = extra.high, extra.later
-	}
-	return c
+	total, later := s.totals(n, r)
+	return advised{total: total, advice: s.headers[r.header>>advisedFlagBits], later: later, withdrawn: r.header&isWithdrawn != 0}
 }
 
 // hash is that of a row's advised credits. It is for passes over millions of rows, which unpacking would slow severalfold.
 func (s *advisedSums) hash(id entry.Account, r advisedRow) uint64 {
-	if r.header&hasExtra != 0 {
+	if r.header&hasMore != 0 {
 		return s.unpack(id.Number(), r).hash(id)
 	}
-	return hashAdvised(id, hashTotal(id, entry.Total{Lo: r.low()}), s.headers[r.header>>advisedFlagBits].Through, r.header&isWithdrawn != 0)
+	return hashAdvised(id, hashTotal(id, entry.Total{Lo: uint64(r.lowest)}), s.headers[r.header>>advisedFlagBits].Through, r.header&isWithdrawn != 0)
 }
 
 // get gives the advised credits of an own account's number, which may be void.
@@ -84,29 +77,23 @@ func (s *advisedSums) get(n uint32) advised {
 // withLater is that of what get gives. It reads no header, so it may run while one is added.
 func (s *advisedSums) withLater(n uint32) entry.Total {
 	r, _ := s.rows.Get(n)
-	if r.header&hasExtra == 0 {
-		return entry.Total{Lo: r.low()}
-	}
-	extra, _ := s.extras.Get(n)
-	return entry.Total{Hi: extra.high, Lo: r.low()}.Plus(extra.later)
+	total, later := s.totals(n, r)
+	return total.Plus(later)
 }
 
 // set changes them. header is the place of to's advice.
 func (s *advisedSums) set(n uint32, to advised, header uint32, when table.When) {
-	r := advisedRow{[2]uint32{uint32(to.total.Lo), uint32(to.total.Lo >> 32)}, header << advisedFlagBits}
-	if to.withdrawn {
-		r.header |= isWithdrawn
-	}
-	if extra := (advisedExtra{to.total.Hi, to.later}); extra != (advisedExtra{}) {
-		r.header |= hasExtra
-		s.extras.Set(n, extra, int64(to.advice.Through), when)
-	} else {
-		s.extras.Delete(n, when)
-	}
+	r := advisedRow{uint32(to.total.Lo), header<<advisedFlagBits | uint32(flagIf(to.withdrawn, isWithdrawn)|flagIf(needsUpper(to.total, to.later), hasMore))}
+	var rank int64
+	old, _ := s.rows.Get(n)
 	if to.advice != nil {
-		s.rows.Set(n, r, int64(to.advice.Through), when)
+		rank = int64(to.advice.Through)
+		s.rows.Set(n, r, rank, when)
 	} else {
 		s.rows.Delete(n, when)
+	}
+	if (old.header|r.header)&hasMore != 0 {
+		s.upper.set(n, to.total, to.later, rank, when)
 	}
 }
 
@@ -180,6 +167,6 @@ func (cl *cleared) trim(oldest entry.Stamp) {
 // reset leaves only the coverage.
 func (cl *cleared) reset() {
 	cl.rows.Clear()
-	cl.extras.Clear()
+	cl.upper.clear()
 	cl.headers, cl.places, cl.free, cl.last, cl.oldest, cl.standing = nil, nil, nil, nil, 0, false
 }

@@ -19,8 +19,8 @@ type Verdict struct {
 }
 
 type verdictShare struct {
-	rows   table.Filtered[advisedRow]
-	extras table.Filtered[advisedExtra]
+	rows  table.Filtered[advisedRow]
+	upper filteredDigits
 	// ended sums the hashes of the advices that are borne out. short is the lowest account whose advice is not, or 0.
 	ended uint64
 	short entry.Account
@@ -70,7 +70,7 @@ func (as *Accounts) judge(reached entry.Stamp, high map[entry.Account]words, sha
 		s.ended += c.hash(id)
 		return 0, false
 	})
-	s.extras = cl.extras.Filter(int64(reached), share, shares, func(n uint32, _ advisedExtra) (int64, bool) {
+	s.upper = cl.upper.filter(int64(reached), share, shares, func(n uint32) (int64, bool) {
 		c := cl.get(n)
 		return int64(c.advice.Through), c.advice.Through > reached || !borneOut(entry.NewAccount(as.home, n), c)
 	})
@@ -83,7 +83,7 @@ func (as *Accounts) End(v *Verdict) (short entry.Account, by *advice.Header) {
 	as.Reached = 0
 	for _, s := range v.shares {
 		cl.rows.Adopt(s.rows)
-		cl.extras.Adopt(s.extras)
+		cl.upper.adopt(&s.upper)
 		if as.shown.advised, lowest = as.shown.advised-s.ended, min(lowest, s.rows.Lowest); s.short != 0 {
 			short = min(cmp.Or(short, s.short), s.short)
 		}

@@ -103,7 +103,7 @@ func appendAdvised(buf []byte, c advised, finalLow uint64, headers *[]*advice.He
 	if isNew {
 		place, *headers = len(*headers), append(*headers, c.advice)
 	}
-	if buf = wire.Uint(buf, place<<advisedFlagBits|int(flagIf(extra, hasExtra)|flagIf(c.withdrawn, isWithdrawn))); isNew {
+	if buf = wire.Uint(buf, place<<advisedFlagBits|int(flagIf(extra, hasMore)|flagIf(c.withdrawn, isWithdrawn))); isNew {
 		buf = c.advice.Append(buf)
 	}
 	if buf = wire.Int(buf, int64(c.total.Lo-finalLow)); extra {
@@ -133,7 +133,7 @@ func (s *loadingSpan) readAdvised(r *wire.Reader, finalLow uint64, headers *[]*a
 		*headers = append(*headers, advice.ReadHeader(r, s.founders))
 	}
 	c.advice, c.withdrawn, c.total.Lo = (*headers)[word>>advisedFlagBits], word&isWithdrawn != 0, finalLow+uint64(r.Int())
-	if word&hasExtra != 0 {
+	if word&hasMore != 0 {
 		c.total.Hi, c.later = r.Uint(), readTotal(r)
 	}
 	return c
