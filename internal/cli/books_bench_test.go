@@ -55,6 +55,7 @@ func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
 	for _, do := range first {
 		do(n)
 	}
+	began := time.Now()
 	for home := range entry.Outpost(5) {
 		const rows = 2000
 		c, g, batches := rig.Must(n.Client(home))(b), n.people.Generator(home, 0), int(n.people.Share(home)*float64(*bookedPayments)/rows)
@@ -79,6 +80,7 @@ func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
 	if err := senders.Wait(); err != nil {
 		b.Fatal(err)
 	}
+	fmt.Printf("paid at %.0f payments/s\n", float64(*bookedPayments)/time.Since(began).Seconds())
 	labtest.Await(b, "all to be final", func() bool {
 		return rig.Must(operator.GetHash(ctx, &api.GetHashRequest{}))(b).FinalPosition >= n.final
 	})
@@ -217,12 +219,10 @@ func BenchmarkScheme(b *testing.B) {
 		b.Fatal("no cache was found")
 	}
 	n.timeCommand(b, "position-with-no-cache", "settlement --banks")
-	for range 2 {
-		n.timeCommand(b, "books-of-a-period", "statement --all-accounts --json"+period)
-		n.timeCommand(b, "books-of-a-day", "statement --all-accounts --json --day 2")
-		n.timeCommand(b, "account-in-a-period", "statement earth-1:77 --format camt053 --since 2020-01-01")
-		n.timeCommand(b, "account-on-a-day", "statement earth-1:77 --format camt053 --day 2")
-	}
+	n.timeCommand(b, "books-of-a-period", "statement --all-accounts --json"+period)
+	n.timeCommand(b, "books-of-a-day", "statement --all-accounts --json --day 2")
+	n.timeCommand(b, "account-in-a-period", "statement earth-1:77 --format camt053 --since 2020-01-01")
+	n.timeCommand(b, "account-on-a-day", "statement earth-1:77 --format camt053 --day 2")
 	s := rig.Must(n.bank.GetBankSettlement(b.Context(), &api.GetSettlementRequest{Until: api.AtPosition(until)}))(b)
 	var total, accounts int64
 	for page, err := range n.bank.Books(b.Context(), &api.GetBooksRequest{Day: 2}) {
@@ -233,7 +233,7 @@ func BenchmarkScheme(b *testing.B) {
 			total, accounts = total+a.ClosingMinor, accounts+1
 		}
 	}
-	if b.Logf("the bank has %d accounts", accounts); total != s.Banks[0].ClosingMinor {
+	if fmt.Println("the bank has", accounts, "accounts"); total != s.Banks[0].ClosingMinor {
 		b.Fatalf("its position is %d, and its accounts close with %d", s.Banks[0].ClosingMinor, total)
 	}
 }

@@ -14,7 +14,6 @@ import (
 )
 
 func TestTheLastReleasesBanksGetPositionsNamesAndDays(t *testing.T) {
-	t.Parallel()
 	u := newUpgrade(t, labtest.PreviousRelease(t))
 	const issue = "token issue --role bank --at mars --accounts 1-99 --timeout 2m"
 	u.runInstalled(issue + " --deposit-limit 100.00 --out old.token")
@@ -31,10 +30,10 @@ func TestTheLastReleasesBanksGetPositionsNamesAndDays(t *testing.T) {
 	}
 	u.upgradeAll(outpostNames...)
 	u.awaitNewestFormat()
-	u.awaitText("settlement --banks --token-file old.token --json", `"bank":"mars/bank-1","opening_minor":"0","funding_minor":"0","covered_minor":"0","moved_minor":"94000"`)
+	u.awaitText("settlement --banks --token-file old.token --json", `"bank":"mars/bank-1","opening_minor":"0","funding_minor":"0","covered_minor":"0","moved_minor":"10004000"`)
 	u.run(issue+" --bank ares", 0, "")
 	u.run("pay mars:1 earth:1 5.00 --wait final --timeout 2m --token-file old.token", 0, "")
-	u.run("settlement --banks --token-file old.token --json", 0, `"net_minor":"-500","closing_minor":"93500","accounts":["mars:1-99"]`)
+	u.run("settlement --banks --token-file old.token --json", 0, `"net_minor":"-500","closing_minor":"10003500","accounts":["mars:1-99"]`)
 	u.awaitText("day list --at mars --json", `"next_day":2`)
 	u.run("statement mars:1 --day 1 --format csv --token-file old.token", 0, ",deposit,")
 	u.run("verify", 0, "Verified")

@@ -19,7 +19,7 @@ func TestTheGatewaysGuide(t *testing.T) {
 	o.check(err)
 	o.check(os.Symlink(filepath.Join(root, "examples"), filepath.Join(o.dir, "examples")))
 	o.env = []string{"PYTHONPATH=" + filepath.Join(root, "sdk/python/src"), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_RUNS_DIR=" + t.TempDir()}
-	o.followGuide("gateway", `(?s)(order-1 accepted mars-5\n){2}.*Reconciled 3 accounts, which hold 52750\..*527\.50`)
+	o.followGuide("gateway", `(?s)(order-1 accepted mars-6\n){2}.*Reconciled 3 accounts, which hold 52750\..*527\.50`)
 
 	day, err := os.ReadFile(filepath.Join(o.dir, "day.xml"))
 	o.check(err)

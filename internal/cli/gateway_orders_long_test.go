@@ -51,23 +51,23 @@ func TestTheGatewayLeavesAnOrderOpenWhileItsTokenHasEnded(t *testing.T) {
 
 func TestTheGatewayPaysAgainOnlyTheOrdersThatARestoreLost(t *testing.T) {
 	t.Run("an order comes first", func(t *testing.T) {
-		newGateway(t).loseOrders("pay repeated mars:100 earth:1 4", "repeated accepted mars-4.")
+		newGateway(t).loseOrders("pay repeated mars:100 earth:1 4", "repeated accepted mars-5.")
 	})
 	t.Run("a close comes first", func(t *testing.T) { newGateway(t).loseOrders("close", "which hold 49900.") })
 }
 
 // loseOrders has a restore keep one order and lose four, one of which looks like it. The gateway's first command after it must say what is wanted.
 func (g gateway) loseOrders(first, want string) {
-	g.awaitHealth(4)
-	g.backUpMars("monday")
-	g.says("bank.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-3\n")
 	g.awaitHealth(5)
+	g.backUpMars("monday")
+	g.says("bank.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-4\n")
+	g.awaitHealth(6)
 	g.run("fault blackout mars>earth", 0, "")
-	g.says("bank.token", "pay posted mars:100 earth:1 2000", 0, "posted accepted mars-4\n")
+	g.says("bank.token", "pay posted mars:100 earth:1 2000", 0, "posted accepted mars-5\n")
 	g.says("bank.token", "close", 0, "which hold 47900.")
-	g.says("bank.token", "pay unposted mars:100 earth:1 30000", 0, "unposted accepted mars-5\n")
-	g.says("bank.token", "pay repeated mars:100 earth:1 4", 0, "repeated accepted mars-6\n")
-	g.says("bank.token", "pay twin mars:100 earth:1 100", 0, "twin accepted mars-7\n")
+	g.says("bank.token", "pay unposted mars:100 earth:1 30000", 0, "unposted accepted mars-6\n")
+	g.says("bank.token", "pay repeated mars:100 earth:1 4", 0, "repeated accepted mars-7\n")
+	g.says("bank.token", "pay twin mars:100 earth:1 100", 0, "twin accepted mars-8\n")
 
 	g.loseDisks("mars/1", "mars/2", "mars/3")
 	g.run("fault restore mars", 0, "")
@@ -78,7 +78,7 @@ func (g gateway) loseOrders(first, want string) {
 
 	g.says("new.token", first, 0, want)
 	g.says("new.token", "close", 0, "Reconciled")
-	g.says("new.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-3\n")
+	g.says("new.token", "pay kept mars:100 earth:1 100", 0, "kept accepted mars-4\n")
 	g.run("balance mars:100", 0, "177.96")
 	g.says("new.token", "close", 0, "which hold 17796.")
 }

@@ -61,7 +61,7 @@ func TestRestoreGivesABankNoEarlierLimitAndNoLostNumber(t *testing.T) {
 	o.run(open, 0, `"mars:100"`)
 
 	o.restoreMars("monday --keep-tokens")
-	o.awaitCalm(openings)
+	o.awaitCalm(openings + 1) // with the entry that gave the bank its accounts
 	o.run(open, 1, "no_account_numbers")
 	o.run("account open mars:120 --name Tailor --balance 2.00 --json --token-file bank.token", 1, "deposit_limit")
 	o.run(issue, 1, "--deposit-limit")

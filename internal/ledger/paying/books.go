@@ -127,7 +127,11 @@ func (b *Bookkeeper) CloseDay() {
 	before := days.Before(day)
 	var books []entry.Booking
 	for s := range entry.Outpost(ss.Outposts) {
-		count, _, err := ss.View.Whole(s, ss.View.Count(s)) // any restore would drop half an atomic batch
+		var err error
+		count := ss.View.Count(s)
+		if count > ss.Tip.Counts[s] { // any restore would drop half an atomic batch. One that is final is whole, and may be cold (R28)
+			count, _, err = ss.View.Whole(s, count)
+		}
 		book := entry.Booking{Name: ss.Names[s], UpTo: b.Own.Recovery.Closings.Name(s, count)}
 		if err == nil {
 			book.Chain, err = ss.View.Chain(s, count)
