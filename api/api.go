@@ -18,6 +18,7 @@ const (
 	BatchPart        = 256                             // the fewest rows of a batch that are settled in one step, if their memos are short
 	MaxBatchBytes    = 16 << 20                        // the body of a batch
 	MaxRequestBytes  = 64 << 10                        // the body of any other call
+	MaxReturns       = 100                             // in one SubmitMessage
 	MaxTokenBatch    = 1000                            // accounts in one IssueTokens
 	MaxFormerSenders = 128                             // in one IssueToken
 	MaxLookUps       = 500                             // keys in one LookUpKeys

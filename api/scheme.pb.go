@@ -110,11 +110,190 @@ func (x *ReturnPaymentRequest) GetAllowDuplicate() bool {
 	return false
 }
 
+type SubmitMessageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The XML of a pacs.008 with up to 10,000 payments, or of a pacs.004 with up to 100 returns. The request may have 16 MiB.
+	Document []byte `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	// Says that every transaction which got "possible_duplicate" is new.
+	AllowDuplicate bool `protobuf:"varint,2,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SubmitMessageRequest) Reset() {
+	*x = SubmitMessageRequest{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitMessageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitMessageRequest) ProtoMessage() {}
+
+func (x *SubmitMessageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitMessageRequest.ProtoReflect.Descriptor instead.
+func (*SubmitMessageRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SubmitMessageRequest) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+func (x *SubmitMessageRequest) GetAllowDuplicate() bool {
+	if x != nil {
+		return x.AllowDuplicate
+	}
+	return false
+}
+
+type MessageReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The XML of a pacs.002.001.10.
+	Document string `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	// "ACSC" or "RJCT" if every transaction is, "PART" if only some are paid, and else "PDNG".
+	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// One for each of the message's, in order.
+	Transactions  []*MessageReport_Transaction `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageReport) Reset() {
+	*x = MessageReport{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageReport) ProtoMessage() {}
+
+func (x *MessageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageReport.ProtoReflect.Descriptor instead.
+func (*MessageReport) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MessageReport) GetDocument() string {
+	if x != nil {
+		return x.Document
+	}
+	return ""
+}
+
+func (x *MessageReport) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *MessageReport) GetTransactions() []*MessageReport_Transaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+type MessageReport_Transaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "ACSC" if it is paid, "RJCT" if not, and "PDNG" if that is not known yet.
+	Status string `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The ISO 20022 reason, unless it is paid.
+	Code          string  `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Answer        *Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageReport_Transaction) Reset() {
+	*x = MessageReport_Transaction{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageReport_Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageReport_Transaction) ProtoMessage() {}
+
+func (x *MessageReport_Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageReport_Transaction.ProtoReflect.Descriptor instead.
+func (*MessageReport_Transaction) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *MessageReport_Transaction) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *MessageReport_Transaction) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *MessageReport_Transaction) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 var File_meridian_v1_scheme_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_scheme_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/scheme.proto\x12\vmeridian.v1\"\xc6\x01\n" +
+	"\x18meridian/v1/scheme.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/payments.proto\"\xc6\x01\n" +
 	"\x14ReturnPaymentRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -122,7 +301,18 @@ const file_meridian_v1_scheme_proto_rawDesc = "" +
 	"\famount_minor\x18\x04 \x01(\x03H\x00R\vamountMinor\x88\x01\x01\x12\x12\n" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12'\n" +
 	"\x0fallow_duplicate\x18\x06 \x01(\bR\x0eallowDuplicateB\x0f\n" +
-	"\r_amount_minorB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\r_amount_minor\"[\n" +
+	"\x14SubmitMessageRequest\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument\x12'\n" +
+	"\x0fallow_duplicate\x18\x02 \x01(\bR\x0eallowDuplicate\"\xf7\x01\n" +
+	"\rMessageReport\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\x12J\n" +
+	"\ftransactions\x18\x03 \x03(\v2&.meridian.v1.MessageReport.TransactionR\ftransactions\x1af\n" +
+	"\vTransaction\x12\x16\n" +
+	"\x06status\x18\x01 \x01(\tR\x06status\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\x12+\n" +
+	"\x06answer\x18\x03 \x01(\v2\x13.meridian.v1.AnswerR\x06answerB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_scheme_proto_rawDescOnce sync.Once
@@ -136,16 +326,22 @@ func file_meridian_v1_scheme_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_scheme_proto_rawDescData
 }
 
-var file_meridian_v1_scheme_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_meridian_v1_scheme_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_meridian_v1_scheme_proto_goTypes = []any{
-	(*ReturnPaymentRequest)(nil), // 0: meridian.v1.ReturnPaymentRequest
+	(*ReturnPaymentRequest)(nil),      // 0: meridian.v1.ReturnPaymentRequest
+	(*SubmitMessageRequest)(nil),      // 1: meridian.v1.SubmitMessageRequest
+	(*MessageReport)(nil),             // 2: meridian.v1.MessageReport
+	(*MessageReport_Transaction)(nil), // 3: meridian.v1.MessageReport.Transaction
+	(*Answer)(nil),                    // 4: meridian.v1.Answer
 }
 var file_meridian_v1_scheme_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: meridian.v1.MessageReport.transactions:type_name -> meridian.v1.MessageReport.Transaction
+	4, // 1: meridian.v1.MessageReport.Transaction.answer:type_name -> meridian.v1.Answer
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_scheme_proto_init() }
@@ -153,6 +349,7 @@ func file_meridian_v1_scheme_proto_init() {
 	if File_meridian_v1_scheme_proto != nil {
 		return
 	}
+	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_scheme_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -160,7 +357,7 @@ func file_meridian_v1_scheme_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_scheme_proto_rawDesc), len(file_meridian_v1_scheme_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@
 //   - streams are merged into the final history: ledger/history
 //   - a restore is agreed, and applied: ledger/closing and ledger/restoring
 //   - a restore chooses its copy, and what it lost is listed: upkeep/backup and upkeep/lost
+//   - ISO 20022 orders are read and answered: base/iso20022 and service/clearing
 //   - a read is answered: ledger/query
 //   - a command is replicated: replica/raftgroup
 //   - one building takes over from another: replica/raftgroup/takeover and upkeep/members

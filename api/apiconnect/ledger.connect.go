@@ -52,6 +52,8 @@ const (
 	LedgerRefundProcedure = "/meridian.v1.Ledger/Refund"
 	// LedgerReturnPaymentProcedure is the procedure name of the Ledger's ReturnPayment RPC.
 	LedgerReturnPaymentProcedure = "/meridian.v1.Ledger/ReturnPayment"
+	// LedgerSubmitMessageProcedure is the procedure name of the Ledger's SubmitMessage RPC.
+	LedgerSubmitMessageProcedure = "/meridian.v1.Ledger/SubmitMessage"
 	// LedgerCancelPaymentProcedure is the procedure name of the Ledger's CancelPayment RPC.
 	LedgerCancelPaymentProcedure = "/meridian.v1.Ledger/CancelPayment"
 	// LedgerGetBalanceProcedure is the procedure name of the Ledger's GetBalance RPC.
@@ -274,6 +276,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ReturnPayment"),
 			Procedure:  LedgerReturnPaymentProcedure,
+		}
+	})
+	ledgerSubmitMessageSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SubmitMessage"),
+			Procedure:  LedgerSubmitMessageProcedure,
 		}
 	})
 	ledgerCancelPaymentSpec = sync.OnceValue(func() connect.Spec {
@@ -746,6 +755,8 @@ type LedgerClient interface {
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
 	// ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details.
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
+	// SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat.
+	SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -949,6 +960,8 @@ type LedgerHandler interface {
 	Refund(context.Context, *api.RefundRequest) (*api.Answer, error)
 	// ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details.
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
+	// SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat.
+	SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -1091,6 +1104,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerRefundSpec(), Handler: adapter.refund},
 		connect.Method{Spec: ledgerReturnPaymentSpec(), Handler: adapter.returnPayment},
+		connect.Method{Spec: ledgerSubmitMessageSpec(), Handler: adapter.submitMessage},
 		connect.Method{Spec: ledgerCancelPaymentSpec(), Handler: adapter.cancelPayment},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
@@ -1240,6 +1254,10 @@ func (UnimplementedLedgerHandler) Refund(context.Context, *api.RefundRequest) (*
 
 func (UnimplementedLedgerHandler) ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ReturnPayment is not implemented")
+}
+
+func (UnimplementedLedgerHandler) SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SubmitMessage is not implemented")
 }
 
 func (UnimplementedLedgerHandler) CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
@@ -1589,6 +1607,14 @@ func (c *ledgerClient) Refund(ctx context.Context, req *api.RefundRequest) (*api
 func (c *ledgerClient) ReturnPayment(ctx context.Context, req *api.ReturnPaymentRequest) (*api.Answer, error) {
 	var res api.Answer
 	if err := c.client.CallUnary(ctx, ledgerReturnPaymentSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) SubmitMessage(ctx context.Context, req *api.SubmitMessageRequest) (*api.MessageReport, error) {
+	var res api.MessageReport
+	if err := c.client.CallUnary(ctx, ledgerSubmitMessageSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2230,6 +2256,18 @@ func (h ledgerHandler) returnPayment(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.ReturnPayment(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) submitMessage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.SubmitMessageRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SubmitMessage(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,7 @@ type commands struct {
 	Hold      holdCommand      `cmd:"" group:"money" help:"Reserve money, and then pay or free it."`
 	Refund    refundCommand    `cmd:"" group:"money" help:"Pay back some or all of a payment."`
 	Return    returnCommand    `cmd:"" group:"money" help:"Send a credit back to its payer, as the payee's bank."`
+	Message   messageCommand   `cmd:"" group:"money" help:"Send a pacs.008 or a pacs.004, and print its pacs.002."`
 	Balance   balanceCommand   `cmd:"" group:"money" help:"Show an account's balance, now or in the past."`
 	Statement statementCommand `cmd:"" group:"money" help:"List or follow an account's entries."`
 	Account   accountCommand   `cmd:"" group:"money" help:"Open, fund, freeze, rename, limit and close accounts."`

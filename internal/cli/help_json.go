@@ -54,6 +54,7 @@ For a sheet it prints tokens, file and key. That file is CSV with account, id, e
 	"refund":       "the fields of 'pay', with refund_of.",
 	"return":       "the fields of 'pay', with refund_of and return_reason.",
 	"receipt keys": "file, keys[] and silent[].",
+	"message":      "status and transactions[], each with status, code, id and reason, in place of the XML.",
 	"hold list":    "holds[] and count.",
 	"balance":      "final_minor, pending_in_minor and pending_out_minor. The account's home adds available_minor, held_minor, dated_in_minor, cleared_ahead_minor and frozen. --as-of adds period_final.",
 	"account list": "accounts[], count and total_minor.",

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -36,17 +37,18 @@ type sheetFlags struct {
 	RetryRefused      bool         `help:"Try rows again that were refused before. Those that have been edited are tried anyway."`
 	AllowDuplicateRef []string     `placeholder:"REF" help:"Pay the rows with these references although they repeat a payment. --allow-duplicate says so of every row."`
 	Results           string       `placeholder:"FILE" help:"Write each row's status, id and key to this CSV file, which 'verify --receipts' reads."`
+	Report            string       `placeholder:"FILE" help:"Answer a pain.001 file with a pain.002, which has each payment's status, in this file."`
 	RunsDir           string       `env:"MERIDIAN_RUNS_DIR" placeholder:"DIR" help:"Where each reference's payer is remembered (default: meridian/runs in your configuration folder). People who share runs must share it."`
 	sheetChecks
 }
 
 func (f *sheetFlags) given() bool {
-	return f.File != "" || f.Worksheet != "" || f.Currency != "" || f.DebitNow || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
+	return f.File != "" || f.Worksheet != "" || f.Currency != "" || f.DebitNow || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.Report != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
 }
 
 func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, release ledger.ReleaseTime) (err error) {
 	if f.File == "" {
-		return usagef("--run, --worksheet, --currency, --debit-now, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
+		return usagef("--run, --worksheet, --currency, --debit-now, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref, --results and --report are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
 		return usagef("name the run, such as --run payroll-2027-03; a sheet that is run again under the same name pays only what is left")
@@ -56,6 +58,11 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 		return err
 	}
 	options.Release, options.DebitNow = release, f.DebitNow
+	if f.Report != "" && (f.DryRun || f.Report == f.Results) {
+		return usagef("--report needs a file of its own, and can't go with --dry-run")
+	} else if f.Report != "" {
+		options.Report = new(iso20022.Report)
+	}
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate, AllowedReferences: f.AllowDuplicateRef}
@@ -76,7 +83,11 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 		return err
 	}
 	defer run.Payers.Close()
-	results, err := openResults(f.Results)
+	results, err := openResults("--results", f.Results, resultsHeader)
+	if err != nil {
+		return err
+	}
+	statuses, err := openResults("--report", f.Report, iso20022.CustomerReportStart)
 	if err != nil {
 		return err
 	}
@@ -92,7 +103,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool, rel
 	if f.DryRun && stuck == nil {
 		report.Warnings = append(report.Warnings, run.Forecast(ctx, rows)...)
 	}
-	err = errors.Join(results.write(env, run.Network, rows, report), env.Print(report, report.write))
+	err = errors.Join(results.write(env, run.Network, rows, report), statuses.writeStatuses(options.Report, rows), env.Print(report, report.write))
 	return errors.Join(report.verdict(stuck), err)
 }
 

@@ -21,14 +21,15 @@ import (
 
 const resultsHeader = "row,reference,status,outcome,id,key,from,to,amount_minor,reason,message\n"
 
-// resultsFile is where --results goes. A file keeps its old content until the new is whole on disk.
+// resultsFile is where --results or --report goes. A file keeps its old content until the new is whole on disk.
 type resultsFile struct {
 	path   string
 	stream *os.File // if it is a terminal, a pipe or the command's own output
 }
 
 // openResults tries the file before any money moves, so that a bad path costs nothing. It gives nil if there is no path.
-func openResults(path string) (_ *resultsFile, err error) {
+// header is how such a file begins.
+func openResults(flag, path, header string) (_ *resultsFile, err error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -52,8 +53,8 @@ func openResults(path string) (_ *resultsFile, err error) {
 	defer old.Close()
 	// Only an earlier results file may be overwritten. Any other file could be the sheet itself, or
 	// something else that matters.
-	if start, _ := io.ReadAll(io.LimitReader(old, int64(len(resultsHeader)))); !strings.HasPrefix(resultsHeader, string(start)) {
-		return nil, usagef("%s exists and is not a results file; give --results another name", path)
+	if start, _ := io.ReadAll(io.LimitReader(old, int64(len(header)))); !strings.HasPrefix(header, string(start)) {
+		return nil, usagef("%s exists and is not a results file; give %s another name", path, flag)
 	}
 	if f.path, err = filepath.EvalSymlinks(path); err != nil {
 		return nil, err

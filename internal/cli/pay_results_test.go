@@ -25,7 +25,7 @@ func TestResultsReplaceTheOldFileWhole(t *testing.T) {
 	path, account := filepath.Join(t.TempDir(), "paid.csv"), entry.NewAccount(0, 1)
 	write := func(status payrun.Status) {
 		rows := []*payrun.Row{{Payment: sheet.Payment{From: account, To: account}, Status: status, ID: "earth-1-7"}}
-		if err := rig.Must(openResults(path))(t).write(&Env{}, network.Reference(), rows, &runReport{}); err != nil {
+		if err := rig.Must(openResults("--results", path, resultsHeader))(t).write(&Env{}, network.Reference(), rows, &runReport{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -45,7 +45,7 @@ func TestResultsReplaceTheOldFileWhole(t *testing.T) {
 	}
 
 	full := errors.New("the disk is full")
-	if err := rig.Must(openResults(path))(t).replace(old, func(io.Writer) error { return full }); !errors.Is(err, full) {
+	if err := rig.Must(openResults("--results", path, resultsHeader))(t).replace(old, func(io.Writer) error { return full }); !errors.Is(err, full) {
 		t.Errorf("a failed write gave %v", err)
 	}
 	got, files := string(rig.Must(os.ReadFile(path))(t)), rig.Must(os.ReadDir(filepath.Dir(path)))(t)

@@ -39,6 +39,7 @@ var (
 	planReader     = access{func(c *token.Claims) bool { return c.Audits() || c.Maintains() }, "an auditor's, operator's or upkeep token", admission.Read, false}
 	keyHolder      = access{func(c *token.Claims) bool { return c.Operates() && c.Direct }, "a replica's own token", admission.Urgent, false}
 	auditorOrBank  = access{func(c *token.Claims) bool { return c.Audits() || c.Role == token.Bank }, "an auditor's, operator's or bank's token", admission.Read, false}
+	institution    = access{func(c *token.Claims) bool { return c.Pays() && c.Role != token.Holder }, "a bank's, gateway's or operator's token", admission.Payment, true}
 )
 
 var accessByProcedure = map[string]access{
@@ -51,6 +52,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerReleaseHoldProcedure:       payer,
 	apiconnect.LedgerRefundProcedure:            payer,
 	apiconnect.LedgerReturnPaymentProcedure:     managerPayment,
+	apiconnect.LedgerSubmitMessageProcedure:     institution,
 	apiconnect.LedgerCancelPaymentProcedure:     payer,
 	apiconnect.LedgerGetPaymentProcedure:        reader,
 	apiconnect.LedgerLookUpKeysProcedure:        reader,

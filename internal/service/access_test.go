@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -83,6 +84,7 @@ func everyCall(held, sale *api.Answer) map[protoreflect.Name]struct{ allowed, bo
 		"ReleaseHold":       {"other " + payers, `{"key":"KEY","id":"` + held.Id + `"}`},
 		"Refund":            {payers, `{"key":"KEY","id":"` + sale.Id + `"}`},
 		"ReturnPayment":     {operators, `{"key":"KEY","reason":"AC06","id":"` + sale.Id + `"}`},
+		"SubmitMessage":     {"gateway operator", `{"document":"` + base64.StdEncoding.EncodeToString(transfers(1, "earth-1:3")) + `"}`},
 		"CancelPayment":     {payers, `{"key":"KEY","payer":"earth-1:1"}`},
 		"CloseAccount":      {operators, `{"key":"KEY","account":"earth-1:4","forward_to":"earth-1:2"}`},
 		"RenameAccount":     {operators, `{"key":"KEY","account":"earth-1:1","name":"Ada"}`},

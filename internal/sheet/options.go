@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -21,6 +22,8 @@ type Options struct {
 	Release ledger.ReleaseTime
 	// DebitNow lets a pain.001 file have execution dates that are still ahead. They become release times.
 	DebitNow bool
+	// Report, if set, is given what a pain.001 file calls itself and each of its rows. No other file is then read.
+	Report *iso20022.Report
 	// Now gives the time at a payer's home. It is called once for each home that has dates to pay. The default is this machine's time.
 	Now func(payer entry.Account) (time.Time, error)
 }

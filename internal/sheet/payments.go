@@ -8,9 +8,9 @@ import (
 	"io"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/sheet/pain"
 )
 
 // Payment is one row of a sheet of payments.
@@ -47,11 +47,13 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 	buffered := bufio.NewReader(source)
 	if start, err := buffered.Peek(buffered.Size()); err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
-	} else if pain.IsXML(start) {
+	} else if iso20022.IsXML(start) {
 		return readTransfers(buffered, n, o)
 	}
 	if o.DebitNow {
 		return nil, nil, errors.New("--debit-now is only for a pain.001 file, and this is not one")
+	} else if o.Report != nil {
+		return nil, nil, errors.New("--report is only for a pain.001 file, and this is not one; use --results")
 	}
 	t, notes, err := openTable(buffered, paymentLayout, n.Currency, o)
 	if err == nil {

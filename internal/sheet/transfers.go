@@ -7,9 +7,9 @@ import (
 	"io"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
-	"meridian.example/meridian/internal/sheet/pain"
 )
 
 // readTransfers makes rows of the payments in a pain.001 file. A row's number is the line on which its payment starts.
@@ -20,7 +20,7 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	now, dated := o.clocks(), 0
 	var sums totals
 	problems := &Problems{unit: "line"}
-	pain.Read(source, func(t pain.Transfer) error {
+	header := iso20022.ReadTransfers(source, func(t iso20022.Transfer) error {
 		if t.Currency != n.Currency.Code() {
 			return fmt.Errorf("it is %w", n.Currency.Refuse(t.Currency))
 		}
@@ -32,9 +32,14 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 					"with no recall, for payments that can be spent from their dates", words.Time(t.Execution)))
 			}
 		}
-		payments, sums.tally = append(payments, p), sums.plus(p.Amount)
+		if payments, sums.tally = append(payments, p), sums.plus(p.Amount); o.Report != nil {
+			o.Report.Statuses = append(o.Report.Statuses, iso20022.Status{Original: t.Original})
+		}
 		return err
 	}, problems.Add)
+	if o.Report != nil {
+		o.Report.Of = header
+	}
 	if now.err != nil {
 		return nil, nil, now.err
 	}
@@ -51,10 +56,10 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	return payments, notes, nil
 }
 
-func transferRow(n *network.Network, t pain.Transfer, now *clocks) (Payment, error) {
+func transferRow(n *network.Network, t iso20022.Transfer, now *clocks) (Payment, error) {
 	p := Payment{Row: t.Line, Reference: t.Reference, Identity: Identity(t.Reference), Amount: t.Amount, PayeeName: t.PayeeName}
 	uetr, badUETR := entry.ParseUETR(t.UETR)
-	p.Details = entry.Details{UETR: uetr, EndToEndID: t.EndToEndID, Remittance: t.Remittance}.OrNil()
+	p.Details = entry.Details{UETR: uetr, EndToEndID: t.ForPayee(), Remittance: t.Remittance}.OrNil()
 	var badFrom, badTo error
 	p.From, badFrom = account(n, "DbtrAcct", t.From)
 	p.To, badTo = account(n, "CdtrAcct", t.To)

@@ -183,7 +183,7 @@ func decodeRows[T any, P interface {
 // MaxRequestBytes is the largest body that a procedure takes.
 func MaxRequestBytes(procedure string) int {
 	switch procedure {
-	case apiconnect.LedgerPayBatchProcedure, apiconnect.LedgerPayDatedBatchProcedure, apiconnect.LedgerOpenAccountsProcedure:
+	case apiconnect.LedgerPayBatchProcedure, apiconnect.LedgerPayDatedBatchProcedure, apiconnect.LedgerOpenAccountsProcedure, apiconnect.LedgerSubmitMessageProcedure:
 		return api.MaxBatchBytes
 	case apiconnect.LedgerFindPaymentsProcedure:
 		return api.MaxSearchBytes

@@ -103,6 +103,15 @@ class ClientTest(unittest.TestCase):
         self.assertIn(header["kid"], [key["kid"] for key in json.loads(client.get_receipt_keys(m.GetReceiptKeysRequest()).jwks)["keys"]])
         self.assertEqual(len(client.get_checkpoint(m.GetCheckpointRequest()).hash), 64)
 
+    def test_a_message_is_answered(self):
+        document = """<FIToFICstmrCdtTrf xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr>
+            <CdtTrfTxInf><PmtId><TxId>tx-1</TxId></PmtId><IntrBkSttlmAmt Ccy="XXX">0.50</IntrBkSttlmAmt>
+            <DbtrAcct><Id><Othr><Id>earth-1:21</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>earth-1:100</Id></Othr></Id></CdtrAcct>
+            </CdtTrfTxInf></FIToFICstmrCdtTrf>"""
+        report = self.connect().submit_message(m.SubmitMessageRequest(document=document.encode()))
+        self.assertIn(f"<ClrSysRef>{report.transactions[0].answer.id}<", report.document)
+        self.assertEqual((report.status, self.available(21)), ("ACSC", OPENING - 50))
+
     def test_a_zero_that_is_given_is_sent(self):
         client = self.connect()
         client.limit_account(m.LimitAccountRequest(key=new_key(), account="earth-1:6", per_day_minor=0))

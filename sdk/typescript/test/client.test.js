@@ -93,6 +93,16 @@ test("a credit is returned with its reason", async () => {
   assert.equal(await available(20), opening);
 });
 
+test("a message is answered", async () => {
+  const document = `<FIToFICstmrCdtTrf xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr>
+    <CdtTrfTxInf><PmtId><TxId>tx-1</TxId></PmtId><IntrBkSttlmAmt Ccy="XXX">0.50</IntrBkSttlmAmt>
+    <DbtrAcct><Id><Othr><Id>earth-1:21</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>earth-1:100</Id></Othr></Id></CdtrAcct>
+    </CdtTrfTxInf></FIToFICstmrCdtTrf>`;
+  const report = await connect().submitMessage({ document: Uint8Array.from(document, (c) => c.charCodeAt(0)) });
+  assert.ok(report.document.includes(`<ClrSysRef>${report.transactions[0].answer.id}<`));
+  assert.deepEqual([report.status, await available(21)], ["ACSC", opening - 50n]);
+});
+
 test("what the vault lacks is not done", async () => {
   const cancellation = { payer: "earth-1:1", key: newKey() };
   for (const address of replicas) await fault("hang-vault", address);

@@ -74,6 +74,10 @@ class Calls(ABC):
         """ReturnPayment is a refund that the payee's bank or an operator makes, with a reason, even from a frozen account. It has the payment's details."""
         return self._call("ReturnPayment", "write", request, m.Answer)
 
+    def submit_message(self, request: m.SubmitMessageRequest) -> m.MessageReport:
+        """SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat."""
+        return self._call("SubmitMessage", "write", request, m.MessageReport)
+
     def cancel_payment(self, request: m.CancelPaymentRequest) -> m.CancelPaymentResponse:
         """CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat."""
         return self._call("CancelPayment", "write", request, m.CancelPaymentResponse)

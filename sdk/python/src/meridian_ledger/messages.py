@@ -1322,6 +1322,25 @@ class Membership:
 
 
 @dataclass(kw_only=True, slots=True)
+class MessageReport:
+    document: str = ""
+    """The XML of a pacs.002.001.10."""
+    status: str = ""
+    """"ACSC" or "RJCT" if every transaction is, "PART" if only some are paid, and else "PDNG"."""
+    transactions: list[MessageReportTransaction] = field(default_factory=list)
+    """One for each of the message's, in order."""
+
+
+@dataclass(kw_only=True, slots=True)
+class MessageReportTransaction:
+    status: str = ""
+    """"ACSC" if it is paid, "RJCT" if not, and "PDNG" if that is not known yet."""
+    code: str = ""
+    """The ISO 20022 reason, unless it is paid."""
+    answer: Answer | None = None
+
+
+@dataclass(kw_only=True, slots=True)
 class MoveOutpostRequest:
     site: Site | None = None
 
@@ -1989,6 +2008,14 @@ class Status:
     history_copies: int = 0
     """The fewest copies that any part of the history is known to have here: the replicas with holds_history, and the vault if history_in_vault is set."""
     history_in_vault: bool = False
+
+
+@dataclass(kw_only=True, slots=True)
+class SubmitMessageRequest:
+    document: bytes = b""
+    """The XML of a pacs.008 with up to 10,000 payments, or of a pacs.004 with up to 100 returns. The request may have 16 MiB."""
+    allow_duplicate: bool = False
+    """Says that every transaction which got "possible_duplicate" is new."""
 
 
 @dataclass(kw_only=True, slots=True)
