@@ -64,6 +64,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [vault-shards](vault-shards.md): A vault merges its extents, and its manifest is bounded.
 - [resuming-verify](resuming-verify.md): An audit goes on from where the last one ended.
 - [age-bounds](age-bounds.md): What still grows with age, the scrub, guards, and the figures for ten years.
+- [age-shown](age-shown.md): A whole replica with ten times the history, and merges that wait for an absent replica.
 - [scrub](scrub.md): One scrub finds damage while good copies remain.
 - [storage](storage.md): How streams and their indexes are stored.
 - [keys](keys.md): A store of our own for keys, in place of Pebble.

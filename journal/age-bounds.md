@@ -10,7 +10,7 @@ Ten years at the harder size are 160 billion payments, of which an outpost made 
 |---|---|---|
 | Open descriptors | One for each file | 384, and the files that grow |
 | The same, in an upload to the vault | One more for each file | None for cold files |
-| The same, for each peer that fetches a snapshot | One more for each file | **The same** |
+| The same, for each peer that fetches a snapshot | One more for each file | **The same**, until [it halted a replica](age-shown.md#the-files-of-ten-years) |
 | Heap for keys and streams | 90 MiB and 25 MB | 3 MiB and 5 MB |
 | Opening the two stores | 0.65 s | 0.1 s. It still looks at each file's size |
 | Their manifests, in each snapshot | 9 MB | 1 MB |
