@@ -101,15 +101,15 @@ These are calculations, for an outpost that made 20 billion of them.
 
 | | Time-ordered keys | Random keys |
 |---|---|---|
-| Read before a vote | The open table of keys, and each stream's open segment: under 1 GB | 580 GB more |
+| Read before a vote | The open table of keys, and each stream's open segment: about 1 GB | 580 GB more |
 | A wiped replica votes | Seconds | **22 minutes**, at the 440 MB/s between the two sizes above |
 | A restored outpost pays | Seconds | **37 minutes**, at 265 MB/s |
 | The largest outpost, with 35% | The same | **An hour, and 100 minutes** |
-| The rest is filled in | 1.3 TB at 245 MB/s: 90 minutes | 0.7 TB |
+| The rest is filled in | 1.3 TB at 250 MB/s: 90 minutes | 0.7 TB |
 
 Random keys meet the 15 minutes up to 14 billion for a rebuild, and 8 billion for a restore. No design makes them free of age: a replica that takes a new random key by itself must have a filter of all the old ones, which is 38 GB.
 **But that floor is 90 s, so it doesn't explain the miss.** To reach it, a table's filters need a file of their own, and only its pages would be cold. The leader would look every random key up before it proposes.
-That was not built. Such tables are merged all the time, and both losses of history so far came from merging a table that another replica still lacked.
+That was not built. Such tables are merged all the time, and two of the ways to lose the history that reviews have found came from merging a table that another replica still lacked.
 
 ## What still grows
 
