@@ -52,6 +52,8 @@ type Receipt struct {
 	// ReleaseAt is set for a dated payment, which its payee can't spend before then.
 	ReleaseAt time.Time `json:"release_at,omitzero"`
 	RefundOf  string    `json:"refund_of,omitempty"`
+	// ReturnReason is set if the refund is a return by the payee's bank.
+	ReturnReason string `json:"return_reason,omitempty"`
 	// The rest is set if the outpost had the payment's details.
 	UETR       string `json:"uetr,omitempty"`
 	EndToEndID string `json:"end_to_end_id,omitempty"`

@@ -102,7 +102,8 @@ func (s *signedReport) write(w io.Writer) {
 	rows := newTable(w)
 	for _, row := range [][2]string{
 		{"Amount", strings.TrimSpace(words.Amount(r.AmountMinor) + " " + r.Currency)}, {"From", r.From}, {"To", r.To}, {"Memo", r.Memo},
-		{"Reference", r.EndToEndID}, {"Message", r.Remittance}, {"UETR", r.UETR}, {"Refund of", r.RefundOf}, {"Accepted", acceptedText(r.AcceptedAt, r.DateInDoubt)},
+		{"Reference", r.EndToEndID}, {"Message", r.Remittance}, {"UETR", r.UETR}, {"Refund of", r.RefundOf}, {"Returned as", r.ReturnReason},
+		{"Accepted", acceptedText(r.AcceptedAt, r.DateInDoubt)},
 	} {
 		if row[1] != "" {
 			fmt.Fprintf(rows, "%s\t%s\n", row[0], words.Printable(row[1]))

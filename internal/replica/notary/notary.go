@@ -83,7 +83,7 @@ func (n *Notary) Receipt(l *ledger.Queries, row *ledger.Row) (*api.SignedReceipt
 		r.ReleaseAt = row.ReleaseAt().UTC()
 	}
 	if of := row.RefundOf(); of != (entry.ID{}) {
-		r.RefundOf = net.FormatID(of)
+		r.RefundOf, r.ReturnReason = net.FormatID(of), row.ReturnReason().String()
 	}
 	if row.Position != 0 && row.Position <= act.safe.position {
 		if r.State, err = api.StateFinal, place(l, &r.Checkpoint, row.Position); err != nil {
