@@ -123,6 +123,23 @@ func (s *signatures) settle(a *admins) (final int) {
 	return final
 }
 
+// loseMute has an outpost sign much while it hears the others, and nothing of its own gets out. It then loses every disk.
+// So it has made entries final that its restore must drop.
+func (s *signatures) loseMute(storm *lossStorm, m *Machine) {
+	for _, l := range s.Net.Links {
+		s.links[l.ID()].Weather.Dark = l.From == m.Home
+	}
+	if s.Vaults != nil {
+		s.SpoilVault(m.Home, VaultUnreachable)
+	}
+	for range 200 {
+		s.ask(pick(s.Sim, s.Outposts[m.Home]...))
+		s.Sim.Run(15 * ms)
+	}
+	clear(storm.recorded) // or else its last datagrams may be delivered after all
+	storm.lose(m)
+}
+
 // TestRandomReceipts has replicas sign their newest payments while links fail, keys change, and one outpost at a time loses its disks.
 // Every other run has vaults.
 func TestRandomReceipts(t *testing.T) {
@@ -152,7 +169,7 @@ func TestRandomReceipts(t *testing.T) {
 			s.strike(m, s.linkFaults(m))
 			a.rotate(s.rand.IntN(4) == 0, rotated...)
 			s.Sim.Run(s.upTo(2 * time.Second))
-			s.strike(m, s.losses(m)[:2])
+			s.strike(m, []Fault{{"lose the outpost", func() { s.lose(m) }}, {"lose the outpost while it is mute", func() { signed.loseMute(s, m) }}, {"the same", func() { signed.loseMute(s, m) }}})
 			s.strike(m, []Fault{{"heal all until the recovery ends", s.recover}})
 			s.thawAll()
 		}
