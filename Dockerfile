@@ -9,7 +9,7 @@ COPY . .
 RUN export CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH \
     && mkdir -p /image/usr/local/bin /image/usr/share/doc/meridian /image/var/lib/meridian \
     && mkdir -m 1777 /image/tmp \
-    && go build -trimpath -ldflags "-s -w" -o /image/usr/local/bin/meridian ./cmd/meridian \
+    && go build -trimpath -buildvcs=auto -ldflags "-s -w" -o /image/usr/local/bin/meridian ./cmd/meridian \
     && scripts/licenses.sh /image/usr/share/doc/meridian/licenses
 
 FROM scratch

@@ -54,6 +54,20 @@ The leader commits the card first, and takes the limit from a later summary. No 
 
 The limit is stored with the next generation, as what came before it. Generation 0 has no record, and a network that the last release rotated has lost its own first card, which the other outposts still list.
 
+## What the checks found
+
+My first simulation lost an outpost three times a run, and passed with either rule taken out, in six seeds of six. Its losses dropped two payments at most, since last disks and late datagrams saved the rest.
+It now makes an outpost mute, so that it finalizes payments that nobody else has, and asks it for many signatures before the loss.
+
+| Planted bug | Seeds that fail, of 4 |
+|---|---|
+| A payment needs no second copy | 4 |
+| A position needs none | 2 |
+| None | 0, with 59 to 335 payments lost in each |
+
+Roughly, on two shared cores with a vault in a folder, `receipt get` took 0.69 to 0.89 s straight after the payment, and under 80 ms a second time. Starting the program is most of the latter: `receipt verify` took 66 ms. A receipt is about 590 bytes.
+I did not time payments beside a crowd that asks for receipts. Each call is charged to its token's share, like any read.
+
 ## What is left
 
 - A disk from before a plain rotation can forge receipts dated before it. Only `--now` ends that.

@@ -27,7 +27,7 @@ for platform in "${platforms[@]}"; do
   name=meridian-$version-${platform/\//-}
   mkdir "$stage/$name"
   export CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/}
-  go build -trimpath \
+  go build -trimpath -buildvcs=auto \
     -ldflags "-s -w -X meridian.example/meridian/internal/cli.release=$version" \
     -o "$stage/$name/meridian" ./cmd/meridian
   scripts/licenses.sh "$stage/$name/licenses"

@@ -85,7 +85,7 @@ func TestGoInstallFromAClone(t *testing.T) {
 	}
 	clone, bin := filepath.Join(t.TempDir(), "clone"), t.TempDir()
 	run(t, "../..", nil, "git", "clone", "--quiet", "file://"+strings.TrimSpace(run(t, ".", nil, "git", "rev-parse", "--show-toplevel")), clone)
-	run(t, clone, []string{"GOBIN=" + bin}, "go", "install", "./cmd/meridian")
+	run(t, clone, []string{"GOBIN=" + bin}, "go", "install", "-buildvcs=auto", "./cmd/meridian") // the default, unless GOFLAGS says otherwise
 	head := strings.TrimSpace(run(t, clone, nil, "git", "rev-parse", "HEAD"))
 	if out := run(t, bin, nil, filepath.Join(bin, "meridian"), "version"); !strings.Contains(out, "commit "+head+",") {
 		t.Errorf("the version is %q, and the commit is %s", out, head)
