@@ -155,5 +155,7 @@ These held, on real processes:
 - A revocation ended feeds, waits and uploads over both versions of HTTP, at each replica.
 - A deliberate panic of the ledger now stops the process even on a handler's goroutine. None of about 30,000 random or overlong requests reached one.
 
-Two things are weaker than they were. A token whose connections are not read keeps 16 woken reads on each, where it kept one, within its own share.
-And over HTTP/2, a request that declares thousands of trailers counts as less than it takes until its 431 has been sent. We did not try a flood that holds that answer up.
+One thing is weaker than it was. A token whose connections are not read keeps 16 woken reads on each, where it kept one, within its own share.
+
+Over HTTP/2, a request that declared thousands of trailers counted as less than it took until its 431 had been sent, and a caller that read nothing could hold that up. Such a request now ends its connection
+(`front.TestTooManyDeclaredTrailersEndAnHTTP2ConnectionThatIsNotRead`).

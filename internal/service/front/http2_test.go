@@ -379,3 +379,19 @@ func TestHeadersThatNeverEndCloseTheirConnection(t *testing.T) {
 		})
 	}
 }
+
+// Declared trailers take many times the memory that a stream is counted as, for as long as its answer is unsent.
+func TestTooManyDeclaredTrailersEndAnHTTP2ConnectionThatIsNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := piped(t, echo).dial(t)
+		client := &caller{Framer: http2.NewFramer(conn, conn)}
+		_, err := io.WriteString(conn, http2.ClientPreface)
+		if err = errors.Join(err, client.WriteSettings(), client.call(1, false, "trailer", manyNames())); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		if err := client.WritePing(false, [8]byte{}); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("a later frame gets %v", err)
+		}
+	})
+}

@@ -134,6 +134,9 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if fields > maxHeaderFields || bytes > MaxHeaderBytes { // net/http allows a little more
+		if call.isHTTP2() && len(r.Trailer) > maxHeaderFields { // its stream keeps them until the answer is read, which may be never
+			call.conn.cut()
+		}
 		r.Trailer = nil // it keeps the request while it waits for the body
 		call.HangUp()
 		call.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
