@@ -103,3 +103,11 @@ The first run was of 8e29ed26, with no planned fault. **It verified, and it was 
 | Ceres holds the dark phase's payments, minutes after it began | 361 | About 370 |
 
 Mars's leader handed over as sick at minutes 75 and 97. Ceres took in only 20 million entries in the 175 minutes in which its backlog grew.
+
+### The test bed's own limit
+
+The harder size then collapsed in the dark, at 2.2 and at 1 million payments a wall second. Links lost 40 to 98%, and the lit outposts fell ever further behind each other. We suspected the new sender, but 09e19816 did the same on those machines.
+All datagrams passed through one machine, whose network carried about 100,000 a second, and its tunnel was at 100% of a core. The four dark links alone send 43,000 at 60x. Senders answer loss with repair and don't slow down, since a link's rate is booked. So they offered 185,000.
+
+With the emulator on five machines, each carrying some of the links, the losses were those of the network file, and no tunnel passed 45%. Only the machine of Mars's links needs the control address.
+**The two runs above had one such machine, so some of their excess, and Ceres's late start, may have been the test bed's.** We did not record its tunnel then.

@@ -67,6 +67,9 @@ func (r *rig) unfunded() ([]network.Opening, error) {
 		if err != nil {
 			return nil, err
 		}
+		if int(home) >= len(status.Outposts) || int(home) >= len(status.Outposts[home].Streams) {
+			return nil, fmt.Errorf("%s has not finished starting; `meridian status` shows why", r.lab.Network.Name(home))
+		}
 		unused[home] = entry.Number(status.Outposts[home].Streams[home].Held) == opened[home]
 		r.sites[home].raise(opened[home])
 	}

@@ -102,7 +102,7 @@ func run(ctx context.Context, o Options, s scenario) (report *Report, err error)
 	defer runtime.KeepAlive(ballast)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.probing, r.endProbing = context.WithCancel(r.ctx)
-	defer func() { err = errors.Join(err, r.close(err == nil && report.Verified())) }()
+	defer func() { err = errors.Join(err, r.close(err == nil && report != nil && report.Verified())) }()
 	r.report.Figures.add("scenario", s.name)
 	if err := r.open(s); err != nil {
 		return nil, err
