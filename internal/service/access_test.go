@@ -153,7 +153,7 @@ func everyCall(held, sale *api.Answer) map[protoreflect.Name]struct{ allowed, bo
 }
 
 // upkeepCalls is all that an upkeep token may do.
-const upkeepCalls = `ListTokens RevokeToken PlanConjunction ListConjunctions CancelConjunction LoadContacts PreviewContacts ClearContacts GetContacts
+const upkeepCalls = `GetCheckpoint GetReceiptKeys ListTokens RevokeToken PlanConjunction ListConjunctions CancelConjunction LoadContacts PreviewContacts ClearContacts GetContacts
 	GetCheckpoint GetReceiptKeys ListDays GetCredit SetLead AcceptClock RotateKeys GetRoster SetReplicas TakeOver Vouch GetStatus Locate`
 
 func TestEveryCallWithEveryToken(t *testing.T) {

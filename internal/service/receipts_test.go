@@ -30,6 +30,7 @@ func TestWhoGetsAReceipt(t *testing.T) {
 		"a gateway":        {n.Mint(token.Claims{Role: token.Gateway}), ""},
 		"an auditor":       {n.Mint(token.Claims{Role: token.Auditor}), ""},
 		"an operator":      {n.Mint(token.Claims{Role: token.Operator}), ""},
+		"upkeep":           {n.Mint(token.Claims{Role: token.Upkeep}), api.ReasonForbidden},
 	} {
 		caller := n.Client(0, 0, client.Config{Token: c.secret})
 		keys := rig.Must(receipt.ParseKeys([]byte(rig.Must(caller.GetReceiptKeys(ctx, &api.GetReceiptKeysRequest{}))(t).Jwks)))(t)
