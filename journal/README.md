@@ -98,6 +98,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 
 - [api](api.md): What a call costs, and how a client finds a new leader.
 - [shares](shares.md): Each token has a share of each replica.
+- [four-eyes](four-eyes.md): What a person is, and why the ledger itself asks for approval and keeps the trail.
 - [gate](gate.md): Admission is one gate with fixed slots.
 - [front](front.md): A server of our own for waiting holders, since replaced.
 - [shared-connections](shared-connections.md): Single payments on shared HTTP/2 connections, since replaced.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,7 +13,10 @@ import (
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
+	"meridian.example/meridian/internal/ledger/oversight"
 )
+
+var benchActs = flag.Bool("acts", false, "BenchmarkPayments pays as an operator, whose batches go into the audit trail")
 
 // BenchmarkPayments times the apply loop's work for ordinary payments, by the size of a batch.
 func BenchmarkPayments(b *testing.B) {
@@ -21,6 +25,9 @@ func BenchmarkPayments(b *testing.B) {
 	for _, size := range []int{1, 1000} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
 			l, batch, paid := startCatchingUp(b, people), ledger.Batch{Requests: make([]ledger.Request, size)}, 0
+			if *benchActs {
+				batch.Token, batch.Act = 1, &oversight.Act{Call: "PayBatch", Role: "operator", Omitted: "payments"}
+			}
 			l.common = ledger.NewestFormat
 			l.run(nil, GenesisTime)
 			random := rand.New(rand.NewPCG(1, 2))

@@ -147,6 +147,15 @@ class ClientTest(unittest.TestCase):
             self.addCleanup(fault, "mend-vault", address)
         self.fails("unknown", "vault_pending", self.connect(token=issued.secret).revoke_token, m.RevokeTokenRequest(id=issued.token.id))
 
+    def test_a_change_waits_for_a_second_person(self):
+        ann, bo = (self.connect(token=self.connect().issue_token(m.IssueTokenRequest(role="operator", person=p)).secret) for p in ("ann", "bo"))
+        asked = self.fails("invalid", "approval_needed", ann.set_four_eyes, m.SetFourEyesRequest()).problem.approval
+        self.fails("invalid", "rejected", ann.approve, m.DecisionRequest(id=asked.id))
+        bo.approve(m.DecisionRequest(id=asked.id))
+        ann.set_four_eyes(m.SetFourEyesRequest(key=asked.key))
+        records = bo.get_audit_trail(m.AuditTrailRequest(since=asked.asked_at)).records
+        self.assertEqual([r.approver.person for r in records if r.event == "done" and r.approval == asked.id], ["bo"])
+
     def test_an_ended_certificate_is_refused(self):
         stolen, sound, ca_file = (os.environ["TEST_" + name] for name in ("STOLEN", "SOUND", "ROTATED_CA"))
         self.fails("invalid", "untrusted", self.connect("https://" + stolen, ca_file=ca_file).locate, m.LocateRequest())

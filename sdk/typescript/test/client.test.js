@@ -113,6 +113,19 @@ test("what the vault lacks is not done", async () => {
   assert.equal((await connect().cancelPayment(cancellation)).vault, "stored");
 });
 
+test("a change waits for a second person", async () => {
+  const hire = async (person) => connect(replicas[0], { token: (await connect().issueToken({ role: "operator", person })).secret });
+  const [ann, bo] = [await hire("ann"), await hire("bo")];
+  const error = await ann.setFourEyes({}).catch((thrown) => thrown);
+  assert.deepEqual([error.outcome, error.reason], ["invalid", "approval_needed"]);
+  const { id, key, askedAt } = error.problem.approval;
+  await assert.rejects(ann.approve({ id }), { reason: "rejected" });
+  await bo.approve({ id });
+  await ann.setFourEyes({ key });
+  const { records } = await bo.getAuditTrail({ since: askedAt });
+  assert.deepEqual(records.filter((r) => r.event === "done" && r.approval === id).map((r) => r.approver.person), ["bo"]);
+});
+
 test("a token that revokes itself hears what the vault lacks", async () => {
   const { secret, token } = await connect().issueToken({ role: "operator" });
   for (const address of replicas) await fault("hang-vault", address);
