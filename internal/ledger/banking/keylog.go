@@ -34,35 +34,13 @@ type KeyLog struct {
 }
 
 // Open opens or creates the log's file in dir.
-func (k *KeyLog) Open(fs vfs.FS, dir string) (err error) {
-	if err = disk.MakeDir(fs, dir); err == nil {
-		k.file.Path = fs.PathJoin(dir, keysFile)
-		k.file.File, err = fs.OpenReadWrite(k.file.Path, vfs.WriteCategoryUnspecified)
-	}
-	if err == nil && k.pages > 0 {
-		_, err = k.file.Get(k.pages - 1)
-	}
-	if err != nil {
-		return err
-	}
-	return disk.SyncDir(fs, dir)
-}
+func (k *KeyLog) Open(fs vfs.FS, dir string) error { return k.file.Open(fs, dir, keysFile, k.pages) }
 
 // Close closes the file, if it is open.
-func (k *KeyLog) Close() error {
-	if k.file.File == nil {
-		return nil
-	}
-	return k.file.Close()
-}
+func (k *KeyLog) Close() error { return k.file.Close() }
 
 // Sync makes the log's pages durable, and lists its file if there are any.
-func (k *KeyLog) Sync() ([]disk.File, error) {
-	if k.pages == 0 {
-		return nil, nil
-	}
-	return []disk.File{{Name: keysFile, Size: k.pages * pagelog.PageSize}}, k.file.SyncData()
-}
+func (k *KeyLog) Sync() ([]disk.File, error) { return k.file.Checkpoint(keysFile, k.pages) }
 
 // placeOf tells the key with which a payee has ended a hold from a payer's, since the two may be of different banks.
 func placeOf(serial uint64, byPayee bool) uint64 {

@@ -29,6 +29,37 @@ type Log struct {
 	Path string
 }
 
+// Open opens or creates a file in dir, which must have so many pages.
+func (l *Log) Open(fs vfs.FS, dir, name string, pages int64) (err error) {
+	if err = disk.MakeDir(fs, dir); err == nil {
+		l.Path = fs.PathJoin(dir, name)
+		l.File, err = fs.OpenReadWrite(l.Path, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil && pages > 0 {
+		_, err = l.Get(pages - 1)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.SyncDir(fs, dir)
+}
+
+// Close closes the file, if it is open.
+func (l Log) Close() error {
+	if l.File == nil {
+		return nil
+	}
+	return l.File.Close()
+}
+
+// Checkpoint makes so many pages durable, and lists the file under a name if there are any.
+func (l Log) Checkpoint(name string, pages int64) ([]disk.File, error) {
+	if pages == 0 {
+		return nil, nil
+	}
+	return []disk.File{{Name: name, Size: pages * PageSize}}, l.SyncData()
+}
+
 // Layout is a disk.Layout.
 func Layout(offset int64, head uint64) int64 {
 	if head == uint64(offset/PageSize+1) {

@@ -44,35 +44,13 @@ func leadOf(page []byte) lead {
 }
 
 // Open opens or creates the file, after any Load.
-func (r *Records) Open(fs vfs.FS, dir, name string) (err error) {
-	if err = disk.MakeDir(fs, dir); err == nil {
-		r.file.Path = fs.PathJoin(dir, name)
-		r.file.File, err = fs.OpenReadWrite(r.file.Path, vfs.WriteCategoryUnspecified)
-	}
-	if err == nil && r.pages > 0 {
-		_, err = r.file.Get(r.pages - 1)
-	}
-	if err != nil {
-		return err
-	}
-	return disk.SyncDir(fs, dir)
-}
+func (r *Records) Open(fs vfs.FS, dir, name string) error { return r.file.Open(fs, dir, name, r.pages) }
 
 // Close closes the file, if it is open.
-func (r *Records) Close() error {
-	if r.file.File == nil {
-		return nil
-	}
-	return r.file.Close()
-}
+func (r *Records) Close() error { return r.file.Close() }
 
 // Sync makes the pages durable, and lists the file under its name if there are any.
-func (r *Records) Sync(name string) ([]disk.File, error) {
-	if r.pages == 0 {
-		return nil, nil
-	}
-	return []disk.File{{Name: name, Size: r.pages * PageSize}}, r.file.SyncData()
-}
+func (r *Records) Sync(name string) ([]disk.File, error) { return r.file.Checkpoint(name, r.pages) }
 
 // Count is the number of the last record.
 func (r *Records) Count() uint64 { return r.count }
