@@ -50,7 +50,18 @@ The tally of revocations already reaches the other outposts, and comes back in a
 It is one file of sealed pages. A snapshot holds only its last page, and each page begins with a record's number and time, so a search needs no index in memory. The whole of a waiting request is in the file too, and not in the state.
 The file is not cold, so a restore reads all of it. Splitting it into files that can go cold is left until a trail is large enough to matter.
 
-FIGURES
+## What it costs
+
+A holder's or a gateway's call meets one test of its role in the service, and one of a nil pointer in the ledger. The benchmarks pay with the admin folder's token, so their calls do get records.
+These are rough local runs on a busy machine, taken alternately, with `go test ./internal/ledger -bench 'Payments$'` and then `-acts`:
+
+| Nanoseconds a payment in the apply loop | No act | With an act and its record |
+|---|---|---|
+| Single payments | 3,217, 2,910, 3,206 | 4,247, 3,923, 4,427 |
+| Batches of 1,000 | 1,534, 1,496, 1,593 | 1,679, 1,443, 1,522 |
+
+So a record costs about a microsecond a call.
+
 ## What went wrong
 
 - A batch is settled in parts. If its first part was all replays and its second needed approval, the caller got `unknown` for ever and no request was opened. Reading found that, and a test now has it.
