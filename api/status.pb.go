@@ -268,8 +268,12 @@ type Status struct {
 	// The fewest copies that any part of the history is known to have here: the replicas with holds_history, and the vault if history_in_vault is set.
 	HistoryCopies  uint32 `protobuf:"varint,70,opt,name=history_copies,json=historyCopies,proto3" json:"history_copies,omitempty"`
 	HistoryInVault bool   `protobuf:"varint,71,opt,name=history_in_vault,json=historyInVault,proto3" json:"history_in_vault,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The bound on each replica's disk, or 0 if there is none. Files that have left the disks have two copies at most, in the vault and the archive.
+	DiskBoundBytes int64 `protobuf:"varint,72,opt,name=disk_bound_bytes,json=diskBoundBytes,proto3" json:"disk_bound_bytes,omitempty"`
+	// Files have left the disks, and every replica can use the archive, in which no damage is known.
+	HistoryInArchive bool `protobuf:"varint,73,opt,name=history_in_archive,json=historyInArchive,proto3" json:"history_in_archive,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -438,6 +442,20 @@ func (x *Status) GetHistoryCopies() uint32 {
 func (x *Status) GetHistoryInVault() bool {
 	if x != nil {
 		return x.HistoryInVault
+	}
+	return false
+}
+
+func (x *Status) GetDiskBoundBytes() int64 {
+	if x != nil {
+		return x.DiskBoundBytes
+	}
+	return 0
+}
+
+func (x *Status) GetHistoryInArchive() bool {
+	if x != nil {
+		return x.HistoryInArchive
 	}
 	return false
 }
@@ -779,8 +797,11 @@ type ReplicaStatus struct {
 	Changing bool `protobuf:"varint,30,opt,name=changing,proto3" json:"changing,omitempty"`
 	// The bytes of old files that it has yet to fetch. It votes and serves meanwhile.
 	LackingBytes int64 `protobuf:"varint,31,opt,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty"`
-	// It is up, and has all of the history.
-	HoldsHistory  bool `protobuf:"varint,32,opt,name=holds_history,json=holdsHistory,proto3" json:"holds_history,omitempty"`
+	// It is up, and has all of the history that is not archived.
+	HoldsHistory bool `protobuf:"varint,32,opt,name=holds_history,json=holdsHistory,proto3" json:"holds_history,omitempty"`
+	// The bytes of its last snapshot's files that belong on its disk, and of those that have left for the vault and the archive.
+	KeptBytes     int64 `protobuf:"varint,60,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	ArchivedBytes int64 `protobuf:"varint,61,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1016,20 @@ func (x *ReplicaStatus) GetHoldsHistory() bool {
 		return x.HoldsHistory
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetArchivedBytes() int64 {
+	if x != nil {
+		return x.ArchivedBytes
+	}
+	return 0
 }
 
 type OutpostStatus struct {
@@ -1770,7 +1805,7 @@ func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "archive", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself, and given only to operators and auditors.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1908,7 +1943,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x18\n" +
 	"\anumbers\x18\n" +
 	" \x03(\rR\anumbers\"\x12\n" +
-	"\x10GetStatusRequest\"\xe0\a\n" +
+	"\x10GetStatusRequest\"\xb8\b\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1931,7 +1966,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\tbuildings\x182 \x03(\v2\x15.meridian.v1.BuildingR\tbuildings\x12G\n" +
 	"\x10incoming_details\x18< \x03(\v2\x1c.meridian.v1.IncomingDetailsR\x0fincomingDetails\x12%\n" +
 	"\x0ehistory_copies\x18F \x01(\rR\rhistoryCopies\x12(\n" +
-	"\x10history_in_vault\x18G \x01(\bR\x0ehistoryInVault\"_\n" +
+	"\x10history_in_vault\x18G \x01(\bR\x0ehistoryInVault\x12(\n" +
+	"\x10disk_bound_bytes\x18H \x01(\x03R\x0ediskBoundBytes\x12,\n" +
+	"\x12history_in_archive\x18I \x01(\bR\x10historyInArchive\"_\n" +
 	"\x0fIncomingDetails\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -1951,7 +1988,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xfd\a\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xc3\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1982,7 +2019,10 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"log_paused\x18\x17 \x01(\bR\tlogPaused\x12\x1a\n" +
 	"\bchanging\x18\x1e \x01(\bR\bchanging\x12#\n" +
 	"\rlacking_bytes\x18\x1f \x01(\x03R\flackingBytes\x12#\n" +
-	"\rholds_history\x18  \x01(\bR\fholdsHistory\x1aS\n" +
+	"\rholds_history\x18  \x01(\bR\fholdsHistory\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18< \x01(\x03R\tkeptBytes\x12%\n" +
+	"\x0earchived_bytes\x18= \x01(\x03R\rarchivedBytes\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +

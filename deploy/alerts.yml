@@ -141,6 +141,13 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} has too few copies of its old data, or can't read some of it"
 
+      - alert: MeridianArchive
+        expr: max by (outpost) (meridian_alarm{kind="archive"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} can't move old files off its disks, or has one copy of those that have left"
+
       - alert: MeridianOneBuilding
         expr: max by (outpost) (meridian_alarm{kind="buildings"}) == 1
         for: 1h

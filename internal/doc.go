@@ -39,6 +39,7 @@
 //   - one building takes over from another: replica/raftgroup/takeover and upkeep/members
 //   - a snapshot is fetched, and a file is mended: replica/raftgroup/transfer
 //   - a replica serves without its cold files: replica/raftgroup/cold, replica/raftgroup/holders.go and ledger/told
+//   - old files leave a bounded disk: replica/vault/archivist.go, ledger/archiving and replica/raftgroup/archived.go
 //   - the log and snapshots go to the vault: replica/vault and ledger/shipping
 //   - keys are changed: upkeep/keys, base/keyring, replica/keys.go and link/notices.go
 //   - a receipt is signed, and checked: replica/notary, ledger/signers and the public api/receipt

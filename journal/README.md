@@ -58,6 +58,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [full-disk](full-disk.md): One full disk doesn't stop an outpost.
 - [digests](digests.md): Replicas compare their state after every command.
 - [age](age.md): A replica fetches only what it lacks, and mends only what is damaged.
+- [bounded-disks](bounded-disks.md): Old files leave a bounded disk for the vault and an archive.
 - [cold-files](cold-files.md): A replica votes and serves before it has the old files.
 - [key-index](key-index.md): The index of keys stays on disk, but for what look-ups reach.
 - [volumes](volumes.md): A statement passes over the years in which its account was idle.

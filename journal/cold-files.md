@@ -108,7 +108,4 @@ The holders must now outnumber the disks that the group may lose. And that rule 
 Thirteen kinds of read were each tried on a wiped replica, and again after every extent that they sent for, with cold details too. Each failed or gave the leader's answer. The service runs a read again after a miss, and no such read was found to keep state from the failed try.
 The vault's merging and pruning, and resumed audits, were only read, and no fault was found.
 
-## Not built: bounded disks
-
-The file system would have to guard every cold file and not only those that were lacking, put a file back on the list before it punches it out, and drop fetched extents again.
-The larger part is outside it: a second store, pins in the log, reading both stores back, mending one from the other, and backups of a replica that lacks files. None of that exists.
+[Bounded disks](bounded-disks.md) were built on this later.

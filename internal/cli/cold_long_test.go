@@ -170,8 +170,11 @@ func TestReplicasAreWipedInARowAndRestoredUnderLoad(t *testing.T) {
 	if answer, err := o.mars().Pay(ctx, early[0][0]); err == nil {
 		t.Errorf("with no copy of its key, an old payment was answered with %v", answer)
 	}
-	o.awaitStatus("ALARM at mars: history: no other replica and no vault")
+	o.awaitStatus("ALARM at mars: history: no other replica and no store")
 	o.awaitStatus("it serves while it fetches the last")
+	o.check(os.Rename(o.path(".meridian/mars-vault/meridian-vault.json"), o.path("marker")))
+	o.run("vault create mars", 1, "replicas still fetch old files from the present vault")
+	o.check(os.Rename(o.path("marker"), o.path(".meridian/mars-vault/meridian-vault.json")))
 	o.run("backup create monday --replica mars/2", 1, "still fetching the history")
 	o.run("fault kill mars/3", 0, "")
 	o.check(os.CopyFS(o.path("filling"), os.DirFS(o.lab().Replica(mars, 2).Dir)))

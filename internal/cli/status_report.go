@@ -54,8 +54,9 @@ type outpostReport struct {
 	HeldBackBy      string              `json:"held_back_by"`
 	Lead            float64             `json:"lead_s"`
 	Alarms          []alarmReport       `json:"alarms"`
-	DiskDays        *float64            `json:"disk_days"`                // null if the disk isn't filling
-	VaultLag        *float64            `json:"vault_lag_s"`              // in wall time; null if it ships to no vault, or wasn't reached
+	DiskDays        *float64            `json:"disk_days"`   // null if the disk isn't filling
+	VaultLag        *float64            `json:"vault_lag_s"` // in wall time; null if it ships to no vault, or wasn't reached
+	DiskBoundBytes  int64               `json:"disk_bound_bytes,omitempty"`
 	HistoryCopies   uint32              `json:"history_copies,omitempty"` // the fewest that any part of it has, if the outpost was reached
 	CertificateDays *float64            `json:"certificate_days"`
 	Replicas        []replicaReport     `json:"replicas"`
@@ -139,6 +140,9 @@ type replicaReport struct {
 	KeyBytes     int64  `json:"key_bytes"`
 	// LackingBytes is how much of the history it has yet to fetch.
 	LackingBytes int64 `json:"lacking_bytes,omitempty"`
+	// KeptBytes and ArchivedBytes are the files on its disk and those that have left it, if the disk has a bound or some have.
+	KeptBytes     int64 `json:"kept_bytes,omitempty"`
+	ArchivedBytes int64 `json:"archived_bytes,omitempty"`
 	// FinalPosition and AppliedAt say how far the replica's own data reaches.
 	FinalPosition uint64    `json:"final_position"`
 	AppliedAt     time.Time `json:"applied_at,omitzero"`
@@ -255,7 +259,7 @@ func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {
 // takeReplicas prefers each replica's own answer to what the most authoritative replica reports about it.
 func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 	described := slices.Clone(best.Replicas)
-	o.HistoryCopies = best.HistoryCopies
+	o.HistoryCopies, o.DiskBoundBytes = best.HistoryCopies, best.DiskBoundBytes
 	for _, s := range answers {
 		described = append(described, s.Replica)
 	}
@@ -263,6 +267,9 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 		if r := o.replicaIn(network.SlotNumbered(d.GetNumber())); r != nil {
 			r.Role, r.Why, r.PID, r.Version, r.Term, r.Applied = d.Role, d.Why, int(d.Pid), d.Version, d.Term, d.Applied
 			r.RSSBytes, r.HistoryBytes, r.KeyBytes, r.LackingBytes = d.RssBytes, d.HistoryBytes, d.KeyBytes, d.LackingBytes
+			if r.ArchivedBytes = d.ArchivedBytes; best.DiskBoundBytes > 0 || d.ArchivedBytes > 0 {
+				r.KeptBytes = d.KeptBytes
+			}
 			r.FinalPosition, r.AppliedAt = d.FinalPosition, optionalTime(d.AppliedAt)
 			// A sick replica can't always tell that it is.
 			r.Sick, r.WrongClock = cmp.Or(d.Sick, r.Sick), cmp.Or(d.WrongClock.AsDuration().Seconds(), r.WrongClock)

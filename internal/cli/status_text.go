@@ -19,7 +19,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeReplicas(w)
 	r.writeBuildings(w)
 	r.writeLinks(w)
-	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.keyNotes(), r.rosterNotes(), r.resizeNotes()); len(warnings) > 0 {
+	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes(), r.diskNotes(), r.keyNotes(), r.rosterNotes(), r.resizeNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
@@ -135,6 +135,21 @@ func (r *statusReport) warnings() (warnings []string) {
 		warnings = append(warnings, "Emulated faults: "+strings.Join(e.faults, ", "))
 	}
 	return warnings
+}
+
+// diskNotes says how much of each bounded disk is used, by the replica that keeps most.
+func (r *statusReport) diskNotes() (notes []string) {
+	for _, o := range r.Outposts {
+		var kept, archived int64
+		for _, p := range o.Replicas {
+			kept, archived = max(kept, p.KeptBytes), max(archived, p.ArchivedBytes)
+		}
+		if archived > 0 {
+			notes = append(notes, fmt.Sprintf("%s keeps %s of files, and %s of older ones have left its disks; whole copies: %d.",
+				o.Name, roughBytes(uint64(kept)), roughBytes(uint64(archived)), o.HistoryCopies))
+		}
+	}
+	return notes
 }
 
 // adviceNotes says whose credits clear ahead of the history, and who advises whom.

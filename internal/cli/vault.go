@@ -1,28 +1,31 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/upkeep/backup"
 )
 
 type vaultCommand struct {
-	Create createVaultCommand `cmd:"" help:"Make the vault that the network file names for an outpost."`
+	Create createVaultCommand `cmd:"" help:"Make the vault and the archive that the network file names for an outpost."`
 }
 
 type createVaultCommand struct {
-	Outpost string `arg:"" optional:"" help:"Such as mars, if --dir is not a replica's own folder."`
+	Outpost string  `arg:"" optional:"" help:"Such as mars, if --dir is not a replica's own folder."`
+	Discard *string `enum:"history" placeholder:"history" help:"Make a new store even if the one that it replaces may have the only copy of some old files. Nothing is deleted."`
 }
 
 func (*createVaultCommand) Help() string {
 	return `A vault is a folder or an S3 bucket that has every command of its outpost within a second. Replicas never make one, since a share that is not mounted looks like an empty folder. Run this once, on one replica's machine, as the user that runs the replica. Running replicas begin to use it at once. If the vault is there already, nothing changes.
+
+It also makes the outpost's archive, if the file names one. It refuses a new store while the outpost has old files only in the one that it replaces.
 
 Examples:
 
@@ -30,44 +33,53 @@ Examples:
 	meridian vault create mars`
 }
 
-// find gives the outpost, its network, and the folder that a relative vault is in.
-func (c *createVaultCommand) find(env *Env) (root string, n *network.Network, home entry.Outpost, err error) {
+// create works from an admin folder or from a replica's own.
+func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vault, error) {
+	unlessDiscarded := func(ask func() backup.Reliance) func() backup.Reliance {
+		if c.Discard != nil {
+			return func() backup.Reliance { return backup.Reliance{} }
+		}
+		return ask
+	}
 	l, err := env.adminLab()
 	if errors.Is(err, folder.ErrNoNetwork) {
 		r, err := folder.Load(env.Dir)
 		if err != nil {
-			return "", nil, 0, err
+			return nil, err
 		}
 		if c.Outpost != "" && c.Outpost != r.Network.Name(r.Home) {
-			err = usagef("%s is the folder of %s, not of a replica of %s", env.Dir, r.Name(), c.Outpost)
+			return nil, usagef("%s is the folder of %s, not of a replica of %s", env.Dir, r.Name(), c.Outpost)
 		}
-		return filepath.Dir(r.Dir), r.Network, r.Home, err
+		return backup.CreateStores(filepath.Dir(r.Dir), r.Network, r.Home, unlessDiscarded(func() backup.Reliance { return backup.RelianceAt(ctx, r) }))
 	}
 	if err != nil {
-		return "", nil, 0, err
+		return nil, err
 	}
 	if c.Outpost == "" {
-		return "", nil, 0, usagef("%s holds a whole network; name an outpost, such as %s", env.Dir, l.Network.Name(l.Network.First()))
+		return nil, usagef("%s holds a whole network; name an outpost, such as %s", env.Dir, l.Network.Name(l.Network.First()))
 	}
-	home, err = l.Network.Outpost(c.Outpost)
-	return l.Admin.Root(), l.Network, home, err
+	home, err := l.Network.Outpost(c.Outpost)
+	if err != nil {
+		return nil, err
+	}
+	return backup.CreateStores(l.Admin.Root(), l.Network, home, unlessDiscarded(func() backup.Reliance { return backup.RelianceIn(ctx, l, home) }))
 }
 
-func (c *createVaultCommand) Run(env *Env) error {
-	root, n, home, err := c.find(env)
-	if err != nil {
-		return err
-	}
-	result, err := backup.CreateVault(root, n, home)
+func (c *createVaultCommand) Run(ctx context.Context, env *Env) error {
+	result, err := c.create(ctx, env)
 	if err != nil {
 		return err
 	}
 	return env.Print(result, func(w io.Writer) {
-		if result.Created {
-			fmt.Fprintf(w, "Made the vault of %s at %s.\n", result.Outpost, result.Vault)
-		} else {
-			fmt.Fprintf(w, "%s is the vault of %s already.\n", result.Vault, result.Outpost)
+		say := func(kind, place string, created bool) {
+			if created {
+				fmt.Fprintf(w, "Made the %s of %s at %s.\n", kind, result.Outpost, place)
+			} else if place != "" {
+				fmt.Fprintf(w, "%s is the %s of %s already.\n", place, kind, result.Outpost)
+			}
 		}
+		say("vault", result.Vault, result.Created)
+		say("archive", result.Archive, result.ArchiveCreated)
 	})
 }
 

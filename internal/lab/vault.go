@@ -27,35 +27,49 @@ func (l *Lab) defaultVaults() (dirs []string) {
 	return dirs
 }
 
-// checkVaultsUnused fails before a network is made if one of its vaults can't be.
+// storeKinds are the stores that an outpost may name.
+var storeKinds = []struct {
+	kind  vault.Kind
+	place func(*network.Outpost) string
+	at    func(root string, n *network.Network, home entry.Outpost) (vault.Store, error)
+}{
+	{vault.KindVault, func(o *network.Outpost) string { return o.Vault }, folder.VaultStore},
+	{vault.KindArchive, func(o *network.Outpost) string { return o.Archive }, folder.ArchiveStore},
+}
+
+// checkVaultsUnused fails before a network is made if one of its vaults or archives can't be.
 func checkVaultsUnused(root string, n *network.Network) error {
 	for home := range entry.Outpost(len(n.Outposts)) {
-		store, err := folder.VaultStore(root, n, home)
-		if err == nil && store != nil {
-			var owner vault.Owner
-			if owner, _, err = vault.Identify(store); err == nil {
-				err = fmt.Errorf("%s holds the data of %s, and is never overwritten; move it away, or choose another folder", store, owner)
+		for _, k := range storeKinds {
+			store, err := k.at(root, n, home)
+			if err == nil && store != nil {
+				var owner vault.Owner
+				if owner, _, err = vault.Identify(store); err == nil {
+					err = fmt.Errorf("%s holds the data of %s, and is never overwritten; move it away, or choose another folder", store, owner)
+				}
 			}
-		}
-		if err != nil && !errors.Is(err, vault.ErrMissing) {
-			return fmt.Errorf("the vault of %s: %w", n.Name(home), err)
+			if err != nil && !errors.Is(err, vault.ErrMissing) {
+				return fmt.Errorf("the %s of %s: %w", k.kind, n.Name(home), err)
+			}
 		}
 	}
 	return nil
 }
 
-// createVaults makes the vaults that n names and was didn't. One that has gone missing since is an alarm, and is not made again.
+// createVaults makes the vaults and archives that n names and was didn't. One that has gone missing since is an alarm, and is not made again.
 func createVaults(root string, n, was *network.Network) error {
 	for home := range entry.Outpost(len(n.Outposts)) {
-		if was != nil && int(home) < len(was.Outposts) && was.Outposts[home].Vault == n.Outposts[home].Vault {
-			continue
-		}
-		store, err := folder.VaultStore(root, n, home)
-		if err == nil && store != nil {
-			_, err = vault.Create(store, vault.OwnerOf(n, home), vault.KindVault)
-		}
-		if err != nil {
-			return fmt.Errorf("the vault of %s: %w", n.Name(home), err)
+		for _, k := range storeKinds {
+			if was != nil && int(home) < len(was.Outposts) && k.place(&was.Outposts[home]) == k.place(&n.Outposts[home]) {
+				continue
+			}
+			store, err := k.at(root, n, home)
+			if err == nil && store != nil {
+				_, err = vault.Create(store, vault.OwnerOf(n, home), k.kind)
+			}
+			if err != nil {
+				return fmt.Errorf("the %s of %s: %w", k.kind, n.Name(home), err)
+			}
 		}
 	}
 	return nil

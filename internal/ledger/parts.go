@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/ledger/archiving"
 	"meridian.example/meridian/internal/ledger/arriving"
 	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/booking"
@@ -42,6 +43,7 @@ var parts = []part.Kind{
 	closing.StagedPart,
 	detailing.Part,
 	oversight.Part,
+	archiving.Part,
 }
 
 // partEnv is what a part knows while the command at index is applied.

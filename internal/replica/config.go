@@ -69,6 +69,8 @@ type Config struct {
 	// Vault is the store of the outpost's vault, or nil. NeedsVault makes it an alarm to have none.
 	Vault      vault.Store
 	NeedsVault bool
+	// Archive is the store of its archive, or nil.
+	Archive vault.Store
 
 	Log *slog.Logger
 	// OnFatal is called when the replica can't go on. The process should exit.

@@ -97,7 +97,7 @@ func (g *gossip) Self() status.Member {
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.clock.vote(), g.reporter.TellHearing(), g.unreached.Load()
 	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.reporter.Standstill(), g.vault.report(), g.keys.report(), raft.LogPaused
-	s.Cold = status.Cold{Lacking: raft.Lacking, Stuck: raft.Stuck}
+	s.Cold = status.Cold{Lacking: raft.Lacking, Stuck: raft.Stuck, Kept: raft.Kept, Archived: raft.Archived}
 	return s
 }
 

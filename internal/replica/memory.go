@@ -10,7 +10,10 @@ func (c *Config) shareMemory() {
 	o := &c.Options
 	o.Ledger.Memory, o.Group.Memory, o.Link.Memory = o.Memory, o.Memory, o.Memory
 	if c.Vault != nil && o.Memory != nil {
-		c.Vault = countedStore{c.Vault, o.Memory.Share(memory.Vault)}
+		share := o.Memory.Share(memory.Vault)
+		if c.Vault = (countedStore{c.Vault, share}); c.Archive != nil {
+			c.Archive = countedStore{c.Archive, share}
+		}
 	}
 }
 

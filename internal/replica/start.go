@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/replica/status"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // scrubEvery paces the search for damage in old data. At this pace it reads 180 GB of history a day.
@@ -25,6 +26,7 @@ const scrubEvery = time.Second
 func Start(c Config) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
+	c.Options.Group.ColdCacheBytes = vault.CacheBytes(c.Network.Outposts[c.Home].Disk)
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot, oldest: c.Options.oldestFormat()}
@@ -107,6 +109,7 @@ func Start(c Config) (*Replica, error) {
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, Shipped: r.vault.wanted, Forked: r.vault.halted, OnColdStart: r.vault.doubt, OnFatal: c.OnFatal,
 		Cold: files, VaultHolds: r.vault.holds(), Buildings: c.buildings,
+		ReadArchive: r.vault.readArchive(), Verified: r.vault.verified(),
 		AmendVault:         r.vault.amend(),
 		ReadVault:          r.vault.readPart(),
 		SumsExtents:        func() bool { return state.format() >= ledger.Format7 },

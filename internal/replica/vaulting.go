@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/archiving"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
@@ -46,10 +47,16 @@ type vaulting struct {
 	// shipped is the vault's part of the ledger, as of the last command.
 	shipped atomic.Pointer[shipping.State]
 	watch   vaultWatch
+	// pins is nil if the outpost has no archive. pinned says that the ledger had pinned files, as of the last command.
+	pins   *pins
+	pinned atomic.Bool
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
 func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onChange func()) {
+	if guarded := control; c.Vault != nil && c.Archive != nil {
+		v.pins = &pins{v.state, v.group, &guarded}
+	}
 	control.vault = unguarded{}
 	v.control, v.dir, v.onChange = &control, c.Dir, onChange
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
@@ -57,7 +64,8 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onCh
 	if c.Vault != nil {
 		v.keeper = vault.NewKeeper(vault.Config{
 			Runtime: c.Runtime, Timers: timers, Store: c.Vault, Owner: vault.OwnerOf(v.net, v.home), Replica: v,
-			Slot: v.slot, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
+			Archive: vault.Archiving{Store: c.Archive, Disk: c.Network.Outposts[c.Home].Disk, Replica: v.pins},
+			Slot:    v.slot, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
 		})
 	}
 }
@@ -82,6 +90,9 @@ func (v *vaulting) follow(l *ledger.Ledger, opened bool) {
 			now = new(*s)
 		}
 	})
+	if v.pins != nil {
+		archiving.Part.Read(l, func(s *archiving.State) { v.pinned.Store(len(s.Pinned) > 0) })
+	}
 	if now != nil {
 		if v.shipped.Store(now); now.Halt != was.Halt {
 			v.onChange()
@@ -196,7 +207,7 @@ func (v *vaulting) View() vault.View {
 	s := l.Summary()
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
-		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Filling: g.Holders.Filling != 0,
+		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Holders.Filling != 0 || v.pinning(),
 		Takeovers: g.Takeovers, Aborted: g.Aborted,
 	}
 	for _, closing := range s.Closings {

@@ -116,6 +116,8 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
 	g.set("key_bytes", "Disk used by keys.", float64(self.KeyBytes))
 	g.set("lacking_bytes", "Old files that this replica has yet to fetch.", float64(self.LackingBytes))
+	g.set("kept_bytes", "Files of this replica's last snapshot that belong on its disk.", float64(self.KeptBytes))
+	g.set("archived_bytes", "Old files that have left this replica's disk for the vault and the archive.", float64(self.ArchivedBytes))
 	g.set("history_copies", "The fewest copies that any part of the history is known to have, the vault included.", float64(all.HistoryCopies))
 	g.send(prometheus.CounterValue, "fetched_bytes_total", "Bytes fetched to catch up or to mend files, without the log.", float64(s.node.Standing().FetchedBytes))
 	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", *cmp.Or(here.DiskDays, new(math.Inf(1))))

@@ -66,6 +66,8 @@ type File struct {
 	Size int64
 	// Cold says that the file will not grow, and that neither a start nor a step reads it. A replica may serve before it has such a file (R28).
 	Cold bool
+	// Archived says that a Cold file has left the disk, since two stores have it. The Raft group sets it.
+	Archived bool
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

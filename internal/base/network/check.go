@@ -40,6 +40,8 @@ func (n *Network) Check() error {
 	for i, o := range n.Outposts {
 		if err := cmp.Or(o.check(), o.checkReceivers(n.Emulator != nil)); err != nil {
 			return fmt.Errorf("outpost %q: %w", o.Name, err)
+		} else if err := o.checkStores(n.Emulator != nil); err != nil {
+			return fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
 		if first, _ := n.Outpost(o.Name); int(first) != i {
 			return fmt.Errorf("outpost %q is listed twice", o.Name)

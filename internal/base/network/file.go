@@ -40,6 +40,8 @@ type outpostFile struct {
 	Receiver    string            `toml:"receiver,omitempty"`
 	Receivers   map[string]string `toml:"receivers,omitempty,inline"`
 	Vault       string            `toml:"vault,omitempty"`
+	Archive     string            `toml:"archive,omitempty"`
+	Disk        *diskSize         `toml:"disk,omitempty"`
 	Memory      *size             `toml:"memory,omitempty"`
 	Incarnation entry.Incarnation `toml:"incarnation,omitempty"`
 	Edition     Edition           `toml:"edition,omitempty"`
@@ -139,6 +141,7 @@ func (f *networkFile) network() (*Network, error) {
 		}
 		n.Outposts = append(n.Outposts, Outpost{
 			Name: o.Name, Lead: o.Lead.v, DayClose: o.DayClose, Replicas: replicas, Receiver: o.Receiver, Receivers: receiversFrom(o.Receivers), Vault: o.Vault, Memory: o.Memory.bytes(),
+			Archive: o.Archive, Disk: (*size)(o.Disk).bytes(),
 			Incarnation: o.Incarnation, Edition: o.Edition,
 		})
 	}
@@ -232,6 +235,7 @@ func (n *Network) Marshal() ([]byte, error) {
 	}
 	for _, o := range n.Outposts {
 		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, DayClose: o.DayClose, Receiver: o.Receiver, Receivers: o.receiversFile(), Vault: o.Vault, Memory: sizeOf(o.Memory), Incarnation: o.Incarnation}
+		out.Archive, out.Disk = o.Archive, (*diskSize)(sizeOf(o.Disk))
 		if out.Retired = o.Edition == Retired; !out.Retired {
 			out.Edition = o.Edition
 		}

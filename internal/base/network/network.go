@@ -61,6 +61,9 @@ type Outpost struct {
 	// Vault is where the outpost keeps a copy of all that it commits (R20): a folder, or s3://bucket/prefix.
 	// A relative folder is beside the replica's own.
 	Vault string
+	// Archive is a second such place, or empty. Disk, unless it is 0, bounds each replica's data in bytes, and old files then leave for the two (R28).
+	Archive string
+	Disk    int64
 	// Memory is each replica's bound in bytes, read as it starts. 0 stands for LeastMemory, plus memory.ForCallers, plus what the accounts need beyond that.
 	Memory int64
 	// Incarnation is random for an outpost that has joined (R22), and 0 for a founder.
@@ -71,6 +74,9 @@ type Outpost struct {
 
 // LeastMemory is the least that an outpost's Memory can be set to.
 const LeastMemory = 512 << 20
+
+// LeastDisk is the least that Disk can be set to, except in an emulated network. A quarter of it must hold the log of a replica that others catch up from.
+const LeastDisk = 16 << 30
 
 // HasVault reports whether the outpost names a vault. "none" keeps an emulated network from getting the default.
 func (o *Outpost) HasVault() bool { return o.Vault != "" && o.Vault != "none" }

@@ -70,15 +70,42 @@ func (s *size) MarshalText() ([]byte, error) {
 }
 
 func (s *size) UnmarshalText(text []byte) error {
-	for unit, mib := range map[string]float64{"MiB": 1, "GiB": 1 << 10} {
+	if !s.parse(text, LeastMemory>>20, 1<<20) {
+		return fmt.Errorf(`%q is not a size from "512 MiB" to "1024 GiB"`, text)
+	}
+	return nil
+}
+
+// parse reports whether the text is a size within some bounds, which are in MiB.
+func (s *size) parse(text []byte, least, most float64) bool {
+	for unit, mib := range map[string]float64{"MiB": 1, "GiB": 1 << 10, "TiB": 1 << 20} {
 		number, ok := strings.CutSuffix(string(text), unit)
 		v, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-		if v *= mib; ok && err == nil && v >= LeastMemory>>20 && v <= 1<<20 {
+		if v *= mib; ok && err == nil && v >= least && v <= most {
 			s.v = int64(v) << 20
-			return nil
+			return true
 		}
 	}
-	return fmt.Errorf(`%q is not a size from "512 MiB" to "1024 GiB"`, text)
+	return false
+}
+
+// diskSize is the bound on a replica's disk. A nil one is none.
+type diskSize size
+
+func (s *diskSize) MarshalText() ([]byte, error) { return (*size)(s).MarshalText() }
+
+func (s *diskSize) UnmarshalText(text []byte) (err error) {
+	s.v, err = ParseDisk(string(text))
+	return err
+}
+
+// ParseDisk reads the bound on a disk, in bytes.
+func ParseDisk(text string) (int64, error) {
+	var s size
+	if !s.parse([]byte(text), 1, 1<<30) {
+		return 0, fmt.Errorf(`%q is not a size in MiB, GiB or TiB, such as "500 GiB"`, text)
+	}
+	return s.v, nil
 }
 
 type rate struct{ v int64 }

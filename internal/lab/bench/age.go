@@ -40,6 +40,9 @@ type AgeOptions struct {
 	SmallFiles bool
 	// Vault is a folder or a bucket to use in place of a folder beside the replicas.
 	Vault string
+	// Disk, unless it is 0, bounds each replica's disk. Archive is then like Vault.
+	Disk    int64
+	Archive string
 }
 
 // Age loads one outpost to each of some sizes. At each it times a follower's return from an absence, a restart, a flipped bit and
@@ -68,6 +71,9 @@ func Age(ctx context.Context, o Options, age AgeOptions) (*Report, error) {
 				}
 			}
 			n.Outposts[0].Vault = cmp.Or(age.Vault, n.Outposts[0].Vault)
+			if age.Disk > 0 {
+				n.Outposts[0].Disk, n.Outposts[0].Archive = age.Disk, cmp.Or(age.Archive, "archive")
+			}
 			return nil
 		},
 		payments: func(*network.Network) int64 { return sizes[len(sizes)-1] },
@@ -132,10 +138,11 @@ func (a *ageing) measure(size, away int64) error {
 	for _, step := range []func() error{
 		func() error { return a.timePayments("down", idle) },
 		func() error { return a.recover("return", unharmed) },
+		a.timeLeaving,
 		func() error { return a.timePayments("rest", idle) },
 		func() error { return a.recover("restart", unharmed) },
-		a.noteMemory, a.timeStatements, a.timeOldKeys,
-		func() error { return a.recover("flip", func() error { return flipFirstBlock(a.victim.DataDir()) }) },
+		a.noteMemory, a.timeStatements, a.timeOldKeys, a.noteDisk,
+		a.timeFlip,
 		func() error { return a.recover("rebuild", func() error { return a.faults("wipe", a.victim.Name) }) },
 		a.timeVerify, a.timeRestore,
 	} {

@@ -8,6 +8,14 @@ import (
 	"path/filepath"
 )
 
+// timeFlip does nothing on a bounded disk, which the first block may have left.
+func (a *ageing) timeFlip() error {
+	if a.network.Outposts[0].Disk > 0 {
+		return nil
+	}
+	return a.recover("flip", func() error { return flipFirstBlock(a.victim.DataDir()) })
+}
+
 // flipFirstBlock flips a bit in the first block of a stopped replica's history. A read of that block then finds the damage,
 // so the time to mend it is measured without the days that the scrub may take to come by.
 func flipFirstBlock(dataDir string) error {

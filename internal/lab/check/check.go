@@ -57,6 +57,7 @@ const (
 	RuleReceipt      Rule = "receipt"         // what an outpost has signed outlasts the loss of any one outpost's disks
 	RuleFourEyes     Rule = "four-eyes"       // under the rule an operator acts only once another person has approved just that request, in time and since the last restore, and then once
 	RuleTrail        Rule = "trail"           // the audit trail has each of an operator's changes once, with its token and its approver
+	RuleArchive      Rule = "archive"         // a file leaves a disk only for two stores that give it back, both are mended in the end, and a disk keeps its bound if it can
 	RuleCancel       Rule = "cancel"          // a key that was called cancelled has not paid, and never does
 )
 

@@ -173,7 +173,7 @@ func (w *World) Blackout(home entry.Outpost, dark bool) {
 func (w *World) Revive(home entry.Outpost) {
 	for _, m := range w.Outposts[home] {
 		m.onWrite, m.onRead, m.diskDelay, m.diskFree = nil, nil, 0, roomy
-		m.onVault, m.VaultFault = nil, VaultWell
+		m.onVault, m.VaultFault, m.ArchiveFault = nil, VaultWell, VaultWell
 		m.cure()
 		m.Isolate(false)
 		m.Pause(false)

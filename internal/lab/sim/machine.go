@@ -44,14 +44,14 @@ type Machine struct {
 	// onRead does the same for the other operations.
 	onRead func(errorfs.Op) error
 	// onVault does the same for every operation on its vault.
-	onVault      func(errorfs.Op) error
-	VaultFault   VaultFault
-	diskDelay    time.Duration
-	diskFree     int64
-	clockOffset  time.Duration
-	uptimeOffset time.Duration
-	frozenAt     entry.Time
-	deaf, mute   bool
+	onVault                  func(errorfs.Op) error
+	VaultFault, ArchiveFault VaultFault
+	diskDelay                time.Duration
+	diskFree                 int64
+	clockOffset              time.Duration
+	uptimeOffset             time.Duration
+	frozenAt                 entry.Time
+	deaf, mute               bool
 	// longest, if set, is the longest message that gets through to its peers.
 	longest int
 	wiring  wiring
@@ -146,7 +146,7 @@ func (m *Machine) Start() {
 		})),
 		Network: w.fileAt(m.Home), Home: m.Home, Slot: m.Slot, Openings: network.Listed(w.openings), Keys: m.keys.open(m), SaveKeys: m.keys.save, Addresses: m.networkFile, AllUpgraded: w.allUpgraded,
 		Newcomers: m.newcomers, SaveNewcomers: func(sites []roster.Site) error { m.newcomers = sites; return nil },
-		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mountVault(process), SendDatagram: port{m, process}.sendDatagram,
+		Transport: port{m, process}.transport(), Witness: m.witness, Vault: m.mount(process, &w.Vaults, &m.VaultFault), Archive: m.mount(process, &w.Archives, &m.ArchiveFault), SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.Options,
 	})
 	m.lastID = m.raftID()

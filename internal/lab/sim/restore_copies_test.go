@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -37,7 +38,7 @@ type seen struct {
 func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 	const scratch = "/scratch"
 	w, fs, ctx := m.w, m.copyDisk(), context.Background()
-	set := copies.Set{FS: fs, Home: m.Home, Scratch: scratch, LeavesCold: true, Discarded: func(name string) bool { return slices.Contains(s.discard, name) }}
+	set := copies.Set{FS: fs, Home: m.Home, Scratch: scratch, LeavesCold: true, Archive: w.archiveOf(m.Home), Discarded: func(name string) bool { return slices.Contains(s.discard, name) }}
 	set.Count = func(dir string) (counts []entry.Number, err error) {
 		w.Must(fs.RemoveAll(scratch + "/counted"))
 		_, err = raftgroup.Salvage(fs, dir, scratch+"/counted")
@@ -69,7 +70,10 @@ func (m *Machine) restoreFrom(s seen, r ledger.Restore) (copies.Choice, error) {
 	if r.Life = closing.NewLife(w.rand.Uint64()); r.Operator != nil {
 		r.Operator.ID = ledger.TokenID(token.OfRestore(r.Life))
 	}
-	w.Must(errors.Join(set.Restore(choice, dataDir, m.Slot, w.Net.Outposts[m.Home].Listed(), r), fs.RemoveAll(scratch)))
+	if err = set.Restore(choice, dataDir, m.Slot, w.Net.Outposts[m.Home].Listed(), r); errors.Is(err, disk.ErrCold) {
+		return choice, err
+	}
+	w.Must(errors.Join(err, fs.RemoveAll(scratch)))
 	m.disk = fs
 	return choice, nil
 }

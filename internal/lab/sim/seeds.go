@@ -53,6 +53,8 @@ type Variant struct {
 	LongTexts bool
 	// Cold begins a storm with a history that is long enough to have cold files, which are slow to fetch.
 	Cold bool
+	// Bounded has those files leave the disks too.
+	Bounded bool
 	// Details has them give most payments details.
 	Details bool
 }

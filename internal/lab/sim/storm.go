@@ -25,6 +25,8 @@ type Storm struct {
 	resizing map[entry.Outpost]bool
 	// old has batches from before the first fault.
 	old []*ledger.Batch
+	// harmsArchives says that faults destroy bytes in the archives, and not in the vaults.
+	harmsArchives bool
 	// halved has those that may be down to one building, which can spare no disk.
 	halved entry.Outposts
 	// beforeFinish, if set, runs once all is healed.
@@ -75,8 +77,15 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 	if v.Cold {
 		w.makeFilesCold(pick[int64](sim, 4<<10, 32<<10, 0))
 	}
+	if v.Bounded {
+		w.BoundDisks(pick[int64](sim, 256<<10, 1<<20))
+		s.harmsArchives = w.rand.IntN(2) == 0
+	}
 	if w.Heal(); v.Cold {
-		s.old = w.age(w.anyOutpost(), 20)
+		home := w.anyOutpost()
+		if s.old = w.age(home, 20); v.Bounded {
+			s.old = append(s.old, w.age(home, 10)...)
+		}
 	}
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.Watch()

@@ -61,12 +61,14 @@ func (w *World) AddVaults() {
 }
 
 // NewVault replaces an outpost's vault with an empty one.
-func (w *World) NewVault(home entry.Outpost) {
+func (w *World) NewVault(home entry.Outpost) { w.Vaults[home] = w.newStore(home, vault.KindVault) }
+
+func (w *World) newStore(home entry.Outpost, kind vault.Kind) *Vault {
 	v := &Vault{disk: vfs.NewMem(), Sent: map[string]int64{}, putAt: map[string]time.Duration{}, promised: map[uint64]uint64{}}
 	v.Store = vault.Folder(v.disk, vaultDir)
-	_, err := vault.Create(v.Store, vault.OwnerOf(w.Net, home), vault.KindVault)
+	_, err := vault.Create(v.Store, vault.OwnerOf(w.Net, home), kind)
 	w.Must(err)
-	w.Vaults[home] = v
+	return v
 }
 
 // OpenVault opens an outpost's vault, as a restore would.
@@ -83,26 +85,29 @@ func (w *World) SpoilVault(home entry.Outpost, fault VaultFault) {
 	}
 }
 
-// mount is one process's way to its outpost's vault.
+// mount is one process's way to its outpost's vault or archive.
 type mount struct {
 	m       *Machine
 	process *loop.Process
-	stores  map[*Vault]vault.Store
+	// all is the world's stores of that kind.
+	all    *[]*Vault
+	fault  *VaultFault
+	stores map[*Vault]vault.Store
 }
 
-func (m *Machine) mountVault(process *loop.Process) vault.Store {
-	if m.w.Vaults == nil {
+func (m *Machine) mount(process *loop.Process, all *[]*Vault, fault *VaultFault) vault.Store {
+	if *all == nil {
 		return nil
 	}
-	return &mount{m, process, map[*Vault]vault.Store{}}
+	return &mount{m, process, all, fault, map[*Vault]vault.Store{}}
 }
 
 func (t *mount) String() string { return vaultDir }
 
 func (t *mount) reach() (*Vault, vault.Store) {
-	m, vaults := t.m, t.m.w.Vaults
+	m, vaults := t.m, *t.all
 	v := vaults[m.Home]
-	switch m.VaultFault {
+	switch *t.fault {
 	case VaultUnreachable:
 		return v, vault.Broken(vaultDir, os.ErrDeadlineExceeded)
 	case VaultUnmounted:
@@ -120,7 +125,7 @@ func (t *mount) inject(op errorfs.Op) error {
 	switch m := t.m; {
 	case m.process != t.process:
 		return errorfs.ErrInjected // the rest of the task in which it died
-	case m.VaultFault == VaultFull && op.Kind == errorfs.OpFileWrite:
+	case *t.fault == VaultFull && op.Kind == errorfs.OpFileWrite:
 		return syscall.ENOSPC
 	case m.onVault != nil:
 		return m.onVault(op)
@@ -147,7 +152,7 @@ func (t *mount) write(put func(vault.Store, string, []byte) error, name string, 
 	_, within, _ := strings.Cut(name, "/")
 	shelf, _, _ := strings.Cut(within, "/")
 	v.Sent[shelf] += int64(len(data))
-	if t.m.VaultFault == VaultForgetful {
+	if *t.fault == VaultForgetful {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -166,7 +171,7 @@ func (t *mount) Probe(name string) error {
 func (t *mount) List(prefix, after string, progress func()) ([]string, error) {
 	v, store := t.reach()
 	names, err := store.List(prefix, after, progress)
-	if t.m.VaultFault == VaultLagging {
+	if *t.fault == VaultLagging {
 		names = slices.DeleteFunc(names, func(name string) bool { return v.putAt[name] > t.m.w.Sim.Now()-700*ms })
 	}
 	return names, err
@@ -174,7 +179,7 @@ func (t *mount) List(prefix, after string, progress func()) ([]string, error) {
 
 func (t *mount) Delete(name string) error {
 	v, store := t.reach()
-	t.m.w.Require(v == t.m.w.Vaults[t.m.Home] || !v.has(name), "%v deletes %s from another outpost's vault", t.m, name)
+	t.m.w.Require(v == (*t.all)[t.m.Home] || !v.has(name), "%v deletes %s from another outpost's vault", t.m, name)
 	return store.Delete(name)
 }
 

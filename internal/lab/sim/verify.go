@@ -87,9 +87,11 @@ func (w *World) Converge() {
 	w.closeLastDays()
 }
 
-// export reads a replica's whole history. It may find damage, and is then tried again.
+// export reads a replica's whole history. It may find damage, and is then tried again. On a bounded disk the history
+// may not fit in the cache, so there it goes on from the last page, as a client does.
 func (w *World) export(m *Machine) []byte {
-	var packed []byte
+	var packed, pages []byte
+	var read entry.Position
 	for end := w.Sim.Now() + time.Minute; packed == nil; w.Sim.Run(20 * ms) {
 		w.Require(w.Sim.Now() < end, "%v gives no history", m)
 		m.Receive(0, func(r *replica.Replica) {
@@ -97,13 +99,19 @@ func (w *World) export(m *Machine) []byte {
 				if err != nil {
 					return
 				}
-				reader, err := l.History(ledger.Period{})
+				var rest ledger.Period
+				limit := 1 << 30
+				if w.Archives != nil {
+					rest.Since.Position, limit = read+1, 1000
+				} else {
+					pages, read = nil, 0
+				}
+				reader, err := l.History(rest)
 				if r.Check(err) != nil {
 					return
 				}
-				var pages []byte
-				for read := entry.Position(0); read < w.total(); {
-					page, err := reader.Packed(1 << 30)
+				for read < w.total() {
+					page, err := reader.Packed(limit)
 					if r.Check(err) != nil {
 						return
 					}
@@ -130,6 +138,9 @@ func (w *World) Finish() entry.Hash {
 			w.AwaitVault(entry.Outpost(home))
 		}
 		w.CheckVault(entry.Outpost(home))
+	}
+	for home := range w.Archives {
+		w.AwaitStores(entry.Outpost(home))
 	}
 	var first []byte
 	for _, m := range w.staying() {

@@ -52,7 +52,9 @@ type World struct {
 	Outposts [][]*Machine
 	// Vaults is by outpost, and nil until AddVaults.
 	Vaults []*Vault
-	links  map[network.LinkID]*emulator.Model
+	// Archives is the same, and nil until BoundDisks.
+	Archives []*Vault
+	links    map[network.LinkID]*emulator.Model
 	// severed links stay dark when all else is healed.
 	severed []network.LinkID
 	// stalled picks out the datagrams of a link that are lost.

@@ -37,6 +37,9 @@ type Set struct {
 	// LeavesCold lets the chosen copy go without the cold files that the restored replicas can read from their vault.
 	LeavesCold bool
 
+	// Archive is the archive that the restored outpost will use, or nil if it has none that can be opened.
+	Archive cold.Source
+
 	// Unread says that a copy which can't be read has kept others from being added.
 	Unread bool
 
@@ -50,6 +53,8 @@ type Set struct {
 	ends shipping.Ends
 	// kept is that vault.
 	kept *vault.Vault
+	// vaults has every vault and backup that has been added.
+	vaults []*vault.Vault
 }
 
 // source is where a copy is.
@@ -134,6 +139,7 @@ func PartName(whole string, lineage uint64) string {
 
 // AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
+	s.vaults = append(s.vaults, v)
 	lineages, err := v.Lineages()
 	if err == nil && name == VaultName && !s.LeavesVault {
 		s.kept = v
@@ -167,9 +173,14 @@ func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error)
 	s.laid++
 	from.dir = s.FS.PathJoin(s.Scratch, strconv.Itoa(s.laid))
 	read := from.vault.LayLog
-	if from.hot {
+	switch {
+	case from.hot:
 		read = from.vault.LayHot
-	} else if from.whole {
+	case from.whole && s.LeavesCold:
+		read = func(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (vault.Laid, error) {
+			return from.vault.LayWithout(ctx, lineage, fs, dir, s.stored())
+		}
+	case from.whole:
 		read = from.vault.Lay
 	}
 	laid, err := read(ctx, *from.lineage, s.FS, from.dir)
@@ -242,6 +253,9 @@ func (s *Set) mayLeaveCold() bool {
 
 // coldSources are the copies that may have what a replica that was filling in its cold files still lacked.
 func (s *Set) coldSources() (all []cold.Source) {
+	if s.Archive != nil {
+		all = append(all, s.Archive)
+	}
 	for _, c := range s.All {
 		switch from := s.sources[c]; {
 		case from.vault != nil:
@@ -304,6 +318,6 @@ func (s *Set) Restore(choice Choice, dir string, slot network.Slot, listed netwo
 	from := s.sources[choice.Copy]
 	return raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
 		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: listed.End(), Vacant: ^listed, Lineage: uint64(restore.Life),
-		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command, Sources: s.coldSources(),
+		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command, Sources: s.coldSources(), Stored: s.stored(),
 	})
 }

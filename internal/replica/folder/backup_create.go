@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -186,7 +187,11 @@ func (r *Replica) addTo(ctx context.Context, to string, withTail bool, least uin
 			own.Earlier = append(own.Earlier, l.ID)
 		}
 	}
-	added, err := v.Add(ctx, own, vfs.Default, r.DataDir, withTail)
+	var sources []cold.Source
+	if r.Outpost().Archive != "" {
+		sources = r.ColdSources()
+	}
+	added, err := v.Add(ctx, own, vfs.Default, r.DataDir, withTail, sources...)
 	if err != nil {
 		return err
 	}

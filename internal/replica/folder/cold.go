@@ -11,7 +11,7 @@ import (
 	"meridian.example/meridian/internal/replica/vault"
 )
 
-// ColdSources are where to look for the cold files that some copy lacks: the replica's own data, and then the vault, which is opened only if it is needed.
+// ColdSources are where to look for the cold files that some copy lacks: the replica's own data, the archive, and the vault. A store is opened only if it is needed.
 func (r *Replica) ColdSources() []cold.Source {
 	own := func(p transfer.Part) []byte { return raftgroup.ReadPart(vfs.Default, r.DataDir, p) }
 	if !r.Network.Outposts[r.Home].HasVault() {
@@ -28,7 +28,14 @@ func (r *Replica) ColdSources() []cold.Source {
 		}
 		return b.vault.Parts(0), nil
 	})
-	return []cold.Source{own, func(p transfer.Part) []byte {
+	openArchive := sync.OnceValues(r.openArchive)
+	archived := func(p transfer.Part) []byte {
+		if archive, err := openArchive(); err == nil {
+			return archive.Read(p)
+		}
+		return nil
+	}
+	return []cold.Source{own, archived, func(p transfer.Part) []byte {
 		if parts, err := open(); err == nil {
 			return parts.Read(p)
 		}

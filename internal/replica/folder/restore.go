@@ -45,6 +45,9 @@ func (r *Replica) NewCopies(ctx context.Context, scratch string, discard []strin
 		s.discard[name] = false
 	}
 	s.Set = copies.Set{FS: interruptible{vfs.Default, ctx}, Home: r.Home, Scratch: scratch, Discarded: s.discarded}
+	if archive, err := r.openArchive(); err == nil { // without it, the restore takes the archived files from some other copy, or says that there is none
+		s.Archive = archive.Read
+	}
 	return s
 }
 

@@ -22,6 +22,19 @@ func (r *Replica) VaultStore() (vault.Store, error) {
 	return VaultStore(filepath.Dir(r.Dir), r.Network, r.Home)
 }
 
+// ArchiveStore is like VaultStore.
+func ArchiveStore(root string, n *network.Network, home entry.Outpost) (vault.Store, error) {
+	if n.Outposts[home].Archive == "" {
+		return nil, nil
+	}
+	return vault.At(vault.Resolve(root, n.Outposts[home].Archive))
+}
+
+// ArchiveStore gives the store of the replica's archive, or nil if its outpost has none.
+func (r *Replica) ArchiveStore() (vault.Store, error) {
+	return ArchiveStore(filepath.Dir(r.Dir), r.Network, r.Home)
+}
+
 // formerVaults is the content of an admin folder's file of that name.
 type formerVaults struct {
 	Places []string `toml:"places"`

@@ -126,15 +126,16 @@ func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, 
 	return await(ctx, n, replica.ErrUnknown, func(done func(entry.Time, error)) { n.AcceptClockAsync(by, done) })
 }
 
-// WithCold runs a read again each time that the old data which it lacked has been fetched, for a few seconds at most (R28).
+// WithCold runs a read again each time that the old data which it lacked has been fetched, for a minute at most (R28).
+// A statement on a bounded disk may need an extent for each row. What has been fetched stays for the next try.
 func (n *Node) WithCold(ctx context.Context, read func() error) error {
 	err := read()
 	if !errors.Is(err, disk.ErrCold) {
 		return err
 	}
-	for until := time.Now().Add(replica.ColdPatience); errors.Is(err, disk.ErrCold); err = read() {
+	for until := time.Now().Add(time.Minute); errors.Is(err, disk.ErrCold); err = read() {
 		again, _ := await(ctx, n, replica.ErrUnavailable, func(done func(bool, error)) {
-			n.AwaitColdAsync(err, time.Until(until), func(again bool) { done(again, nil) })
+			n.AwaitColdAsync(err, min(time.Until(until), replica.ColdPatience), func(again bool) { done(again, nil) })
 		})
 		if !again {
 			break

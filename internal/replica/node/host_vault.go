@@ -29,6 +29,18 @@ func (h *host) vault(stop <-chan struct{}) vault.Store {
 	return vault.Interruptible(store, stop)
 }
 
+// archive is like vault.
+func (h *host) archive(stop <-chan struct{}) vault.Store {
+	f := h.folder
+	store, err := f.ArchiveStore()
+	if err != nil {
+		return vault.Broken(f.Network.Outposts[f.Home].Archive, err)
+	} else if store == nil {
+		return nil
+	}
+	return vault.Interruptible(store, stop)
+}
+
 // faultyVault acts out an emulated network's faults of the vault.
 type faultyVault struct {
 	vault.Store

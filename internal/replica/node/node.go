@@ -92,7 +92,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger, onGivenUp func(re
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir, Newcomers: joined, SaveNewcomers: f.SaveNewcomers, OnGivenUp: onGivenUp,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, Keys: f.Keys, SaveKeys: f.SaveKnown, AllUpgraded: f.AllUpgraded,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, SendTo: socket.Beside(), Addresses: socket.Addresses, OnAddresses: socket.SetAddresses,
-		Vault: n.host.vault(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, OnGiveUp: n.givingUp.set, Options: sized(replica.Options{Memory: n.memory}, f.Network),
+		Vault: n.host.vault(stopping), Archive: n.host.archive(stopping), NeedsVault: f.Network.Emulator == nil, Log: log, OnFatal: n.halt, OnGiveUp: n.givingUp.set, Options: sized(replica.Options{Memory: n.memory}, f.Network),
 	})
 	if err != nil {
 		return nil, err

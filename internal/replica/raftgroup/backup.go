@@ -70,6 +70,8 @@ type Restoration struct {
 	Doubt uint64
 	// Sources have what From lacks of its cold files, if its replica was still filling those in. A copy that is taken may go on lacking them.
 	Sources []cold.Source
+	// Stored, if set, reports whether the new group's stores have an archived file. Any other is copied from the Sources, and is archived no more.
+	Stored func(transfer.File) bool
 	// Take moves the snapshot's files out of From, unread, where they would be checked and copied. It is for a copy that was just made on the same disk.
 	Take bool
 }
@@ -92,7 +94,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range network.Slotted(ms) {
 		ms[slot].learner, ms[slot].vacant = slot != r.Slot, r.Vacant.Has(slot)
 	}
-	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take, sources: r.Sources}
+	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take, sources: r.Sources, stored: r.Stored}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
@@ -119,6 +121,7 @@ type copying struct {
 	asItIs  bool
 	take    bool
 	sources []cold.Source
+	stored  func(transfer.File) bool
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
 	doubt       uint64
@@ -162,9 +165,8 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 	if c.take && len(s.files) > 0 {
 		err = to.fs.Rename(from.state(s.generation), to.state(0))
 	} else {
-		err = files.CopyTo(to.fs, to.state(0))
-		for i := 0; err == nil && i < len(lacked); i++ {
-			err = cold.Complete(from.fs, from.state(s.generation), to.state(0), lacked[i], c.sources)
+		if err = files.CopyTo(to.fs, to.state(0)); err == nil {
+			err = c.complete(from, to, s, lacked)
 		}
 	}
 	if err != nil {
@@ -174,6 +176,25 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 		s.members = c.members
 	}
 	return index, to.writeSnapshot(s)
+}
+
+// complete copies the files that the source lacks, but for those that may stay archived.
+func (c copying) complete(from, to folder, s *stored, lacked []transfer.File) (err error) {
+	left := map[string]bool{}
+	for _, f := range lacked {
+		if left[f.Name] = f.Archived && c.stored != nil && c.stored(f); left[f.Name] {
+			err = cold.Place(to.fs, to.state(0), []transfer.File{f})
+		} else {
+			err = cold.Complete(from.fs, from.state(s.generation), to.state(0), f, c.sources)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for i, f := range s.files {
+		s.files[i].Archived = left[f.Name]
+	}
+	return nil
 }
 
 func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64, err error) {

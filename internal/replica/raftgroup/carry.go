@@ -60,8 +60,8 @@ type HeldFile struct {
 
 // HoldSnapshot opens the newest snapshot in dir. If a running replica replaces it meanwhile, the
 // error wraps disk.ErrCorrupt or os.ErrNotExist, and another try will do.
-// If the replica lacks cold files, fs must be its disk.Partial, and reads of those may fail.
-func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
+// If the replica lacks cold files, fs must be its disk.Partial, or there must be sources. Reads of those files may fail.
+func HoldSnapshot(fs vfs.FS, dir string, sources ...cold.Source) (_ *HeldSnapshot, err error) {
 	f, h := folder{fs, dir}, new(HeldSnapshot)
 	defer func() {
 		if err != nil {
@@ -78,12 +78,16 @@ func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
 		return nil, err
 	}
 	_, guarded := fs.(disk.Partial)
-	if lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files); len(lacked) > 0 && !guarded {
+	lacked, _ := cold.Lacked(fs, f.state(s.generation), s.files)
+	if !guarded && sources == nil && slices.ContainsFunc(lacked, func(f transfer.File) bool { return !f.Archived }) {
 		return nil, fmt.Errorf("%w: this replica is still fetching the history; use another, or wait until `meridian status` no longer says so", disk.ErrCold)
 	}
 	rested := &disk.Handles{FS: fs, Most: 1}
 	for _, file := range s.files {
-		if file.Cold {
+		if !guarded && file.Waits(sources != nil) { // any cold file may leave while it is read
+			h.Files = append(h.Files, HeldFile{file, &cold.Reader{FS: fs, Dir: f.state(s.generation), File: file, Sources: sources}})
+			continue
+		} else if file.Cold {
 			h.Files = append(h.Files, HeldFile{file, rested.Unopened(fs.PathJoin(f.state(s.generation), file.Name))})
 			continue
 		}
@@ -162,6 +166,8 @@ func ReadLog(fs vfs.FS, dir string, snapshot raftlog.Point, read func(log *raftl
 type Layer struct {
 	to  folder
 	log *raftlog.Log
+	// left has the files that the copy goes without.
+	left map[string]bool
 }
 
 // NewLayer begins a copy, in a folder that holds none, of the snapshot at a point.
@@ -241,16 +247,17 @@ func decodeDescription(description []byte) (*stored, error) {
 }
 
 // Defer leaves out those of a Description's cold files that may accepts, and names them. The replica that is restored from the copy fetches them.
-func (l *Layer) Defer(description []byte, may func(disk.File) bool) (left map[string]bool, _ error) {
+func (l *Layer) Defer(description []byte, may func(transfer.File) bool) (left map[string]bool, _ error) {
 	s, err := l.decode(description)
 	if err != nil {
 		return nil, err
 	}
 	left = map[string]bool{}
-	later := slices.DeleteFunc(s.files, func(f transfer.File) bool { return !f.MayWait() || !may(f.File) })
+	later := slices.DeleteFunc(s.files, func(f transfer.File) bool { return !f.MayWait() || !may(f) })
 	for _, f := range later {
 		left[f.Name] = true
 	}
+	l.left = left
 	return left, errors.Join(disk.MakeDir(l.to.fs, l.to.state(0)), cold.Defer(l.to.fs, l.to.state(0), later))
 }
 
@@ -261,6 +268,9 @@ func (l *Layer) Finish(description []byte) error {
 		return errors.Join(err, l.Abandon())
 	}
 	s.generation = 0
+	for i, f := range s.files { // a file that has been laid may be its last copy, so it must be verified again before it leaves
+		s.files[i].Archived = f.Archived && l.left[f.Name]
+	}
 	if err := errors.Join(l.log.Close(), disk.MakeDir(l.to.fs, l.to.state(0))); err != nil {
 		return err
 	}

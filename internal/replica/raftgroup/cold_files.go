@@ -26,6 +26,8 @@ import (
 const (
 	// A command that has missed one extent is likely to need the rest of that segment, and each miss costs a restart.
 	extentsAroundAMiss, missPatience = 63, 30 * time.Second
+	// An upload to the vault reads up to three extents of an archived file at once, and other reads go on beside it.
+	leastCachedExtents = 8
 	// missPause is the time between restarts while no other copy answers.
 	missPause = time.Second
 	// fillAfter is how long a replica that doesn't serve yet puts off what no read has asked for.
@@ -45,6 +47,7 @@ type coldFiles struct {
 	// asking counts the questions to the vault that are out. inVault is Holders.Vault, and any goroutine may read it.
 	asking  int
 	inVault atomic.Bool
+	listing atomic.Pointer[Listing]
 	// heldByMajority is for Group.retains, and hasRetained says that the folder of retained files is there.
 	heldByMajority, hasRetained atomic.Bool
 	// closedFor is the read that the replica is closed for. It belongs to the Raft loop.
@@ -56,8 +59,13 @@ func newColdFiles(g *Group) *coldFiles {
 	if c.Cold == nil {
 		c.Cold = cold.Over(c.FS)
 	}
+	files.listing.Store(new(Listing))
 	files.Filler = cold.NewFiller(cold.Config{
 		FS: c.Cold, Loop: g.filesLoop, Now: c.Runtime.Now, Donors: files.donors, Rate: c.Options.FillRate,
+		Cache: cold.Cache{
+			Path: g.folder.path(cacheName), Bytes: c.Options.ColdCacheBytes, PageBytes: max(c.Options.ChunkBytes/4, 1),
+			LeastBytes: leastCachedExtents * extentChunks * c.Options.ChunkBytes, Cramped: func() bool { return g.space(c.Slot) != SpaceEnough },
+		},
 		MayFill:  files.mayFill,
 		OnDenied: func(d time.Duration) { g.post(func() { files.onDenied(d) }) },
 		OnWhole:  func() { g.log.Info("this replica now has all of the history") },
@@ -95,9 +103,13 @@ func (c *coldFiles) mayFill() bool {
 }
 
 // donors lists what the replica has retained, and the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
-func (c *coldFiles) donors() (donors []cold.Donor) {
+// An archived file is in the archive and the vault. A peer has it only until its next snapshot, and it means nothing if one doesn't.
+func (c *coldFiles) donors(archived bool) (donors []cold.Donor) {
 	g, lineage := c.g, c.lineage
 	s := g.status.Load()
+	if archived && g.config.ReadArchive != nil {
+		donors = append(donors, cold.Donor{Name: "archive", Ask: g.mender.store(g.config.ReadArchive)})
+	}
 	if c.hasRetained.Load() {
 		donors = append(donors, cold.Donor{Name: retainedName, Ask: c.retainedDonor})
 	}
@@ -107,7 +119,7 @@ func (c *coldFiles) donors() (donors []cold.Donor) {
 			return
 		}
 		// Half a snapshot's chunk gave the same speed and a lower p99 (journal/age.md).
-		d := cold.Donor{Name: strconv.Itoa(int(slot)), Chunk: max(g.config.Options.ChunkBytes/2, 1), Whole: s.Holders.Replicas.Has(slot)}
+		d := cold.Donor{Name: strconv.Itoa(int(slot)), Chunk: max(g.config.Options.ChunkBytes/2, 1), Whole: !archived && s.Holders.Replicas.Has(slot)}
 		if d.Ask = func(p transfer.Part, done func([]byte)) { g.mender.ask(slot, lineage, p, done) }; d.Whole {
 			donors = append(donors, d)
 		} else {
@@ -186,7 +198,7 @@ func (c *coldFiles) ownFiles(dir string, files []transfer.File) []transfer.File 
 }
 
 func (c *coldFiles) lacks(dir, name string) bool {
-	return c.FS.Lacking() > 0 && c.FS.Lacks(c.FS.PathJoin(dir, name))
+	return c.FS.Lacks(c.FS.PathJoin(dir, name))
 }
 
 // readPart appends a part of a file for a peer. While the replica rejoins, its files are where the next snapshot will be fetched.

@@ -150,6 +150,9 @@ type Config struct {
 	SumsExtents func() bool
 	// ReadVault, if set, must call done once, on any goroutine, with what the vault has of a lineage's file, if anything. It must not block.
 	ReadVault func(lineage uint64, p transfer.Part, done func([]byte))
+	// ReadArchive is like ReadVault. Verified, if set, gives the marks of the files that may leave the disk, as the machine has them now.
+	ReadArchive func(p transfer.Part, done func([]byte))
+	Verified    func() map[uint64]bool
 	// Cold is FS as the machine sees it. It may be nil if no file of a snapshot is ever Cold.
 	Cold *cold.FS
 	// VaultHolds, if set, must say once whether ReadVault can give some files. Buildings, if set, gives the slots of each building. Neither may block.
@@ -181,18 +184,21 @@ type Options struct {
 	ChunkBytes, TransferRate int64
 	// FillRate is TransferRate for cold files that no read is waiting for.
 	FillRate int64
+	// ColdCacheBytes bounds what is kept on disk of the archived files that reads have sent for.
+	ColdCacheBytes int64
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
-		SegmentBytes: cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
-		CacheBytes:   cmp.Or(o.CacheBytes, 8<<20),
-		Memory:       o.Memory,
-		PendingBytes: cmp.Or(o.PendingBytes, memory.Proposals.Most),
-		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
-		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
-		ChunkBytes:   cmp.Or(o.ChunkBytes, 256<<10),
-		TransferRate: o.TransferRate,
-		FillRate:     o.FillRate,
+		SegmentBytes:   cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
+		CacheBytes:     cmp.Or(o.CacheBytes, 8<<20),
+		Memory:         o.Memory,
+		PendingBytes:   cmp.Or(o.PendingBytes, memory.Proposals.Most),
+		RetainBytes:    cmp.Or(o.RetainBytes, 256<<20),
+		CatchUpBytes:   cmp.Or(o.CatchUpBytes, 2<<30),
+		ChunkBytes:     cmp.Or(o.ChunkBytes, 256<<10),
+		TransferRate:   o.TransferRate,
+		FillRate:       o.FillRate,
+		ColdCacheBytes: o.ColdCacheBytes,
 	}
 }

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"slices"
 
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -21,6 +22,8 @@ func (r *replica) rejoinIfCrowded() {
 	}
 	_, wanted := transfer.Split(offered.files, r.files)
 	_, replaced := transfer.Split(r.files, offered.files)
+	isArchived := func(f transfer.File) bool { return f.Archived }
+	wanted, replaced = slices.DeleteFunc(wanted, isArchived), slices.DeleteFunc(replaced, isArchived)
 	lacking := transfer.Bytes(wanted) - f.bytesUnder(f.path(incomingName)) - g.config.Spare()
 	if lacking <= 0 || lacking > transfer.Bytes(replaced) {
 		return

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
@@ -145,6 +146,8 @@ func (m *mender) mend(r *replica, path string, donors []transfer.Donor, wanted f
 	switch file := r.listed(path); {
 	case file == nil:
 		done(0, nil)
+	case file.Archived: // all that it needs here is its name
+		done(0, cold.Empty(g.folder.fs, g.folder.state(r.generation), file.Name))
 	case file.Extents.Bytes == 0:
 		done(0, errNoSums)
 	default:
@@ -177,8 +180,12 @@ func (m *mender) donors(r *replica) []transfer.Donor {
 	return append(up, down...)
 }
 
-// vault is a donor that is asked no more once it has hung.
 func (m *mender) vault(lineage uint64) transfer.Donor {
+	return m.store(func(p transfer.Part, done func([]byte)) { m.g.config.ReadVault(lineage, p, done) })
+}
+
+// store is a donor that is asked no more once it has hung.
+func (m *mender) store(read func(transfer.Part, func([]byte))) transfer.Donor {
 	g, hung := m.g, false
 	return func(p transfer.Part, done func([]byte)) {
 		if hung {
@@ -187,7 +194,7 @@ func (m *mender) vault(lineage uint64) transfer.Donor {
 		}
 		serial := g.config.Runtime.Uint64()
 		m.awaited[serial] = done
-		g.config.ReadVault(lineage, p, func(data []byte) { g.filesLoop.Post(func() { m.answered(serial, data) }) })
+		read(p, func(data []byte) { g.filesLoop.Post(func() { m.answered(serial, data) }) })
 		g.filesLoop.After(vaultPatience, func() {
 			hung = hung || m.awaited[serial] != nil
 			m.answered(serial, nil)

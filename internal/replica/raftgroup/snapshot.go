@@ -96,10 +96,12 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 	if s.files, err = transfer.Summarize(f.fs, f.state(s.generation), snap.Files, r.files, r.extentBytes(s)); err == nil && snap.Verify != nil {
 		err = snap.Verify()
 	}
+	var leaving []transfer.File
 	if err == nil {
 		for i := range s.files { // or else a peer would ask this replica for the file before it can serve
 			s.files[i].Cold = s.files[i].Cold || r.g.cold.lacks(f.state(s.generation), s.files[i].Name)
 		}
+		leaving = r.markArchived(s.files)
 		if r.g.retains() {
 			err = f.retainReplaced(f.state(s.generation), r.files, s.files)
 			r.g.cold.hasRetained.Store(f.has(retainedName))
@@ -109,10 +111,14 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 		err = f.writeSnapshot(s)
 	}
 	if err == nil {
+		left := r.g.cold.Leave(leaving) // first, since the scrub goes by what is left
 		r.noteFiles(s.files)
 		r.publishSnapshot(s)
 		index := s.point.Index
 		r.post(func() { r.compact(index) })
+		if left != nil { // the snapshot stands, and only a start can finish this
+			r.report(fmt.Errorf("delete archived files: %w", left))
+		}
 		if !fetching {
 			err = f.dropIncoming()
 		}
@@ -160,5 +166,6 @@ func (r *replica) compact(covered uint64) {
 
 func (r *replica) publishSnapshot(s *stored) {
 	r.scrubbers.machine.Prune()
+	r.g.publishListing(r.identity.lineage, s)
 	r.source.Publish(s.point.Index, r.g.folder.path(snapshotName), r.g.folder.state(s.generation), s.files)
 }

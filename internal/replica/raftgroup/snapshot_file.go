@@ -44,6 +44,23 @@ func (s *stored) forMachine() *Snapshot {
 	return snap
 }
 
+// A snapshot has one of these for each file.
+const (
+	hotFile byte = iota
+	coldFile
+	archivedFile
+)
+
+func warmthOf(f disk.File) byte {
+	switch {
+	case f.Archived:
+		return archivedFile
+	case f.Cold:
+		return coldFile
+	}
+	return hotFile
+}
+
 func (f folder) writeSnapshot(s *stored) error {
 	data := s.members.append(wire.Uint(wire.Uint(wire.Uint(nil, s.generation), s.point.Index), s.point.Term))
 	data = wire.Uint(data, len(s.files))
@@ -63,7 +80,7 @@ func (f folder) writeSnapshot(s *stored) error {
 	if version == extentsVersion && slices.ContainsFunc(s.files, func(f transfer.File) bool { return f.Cold }) {
 		version = coldVersion
 		for _, file := range s.files {
-			data = wire.Bool(data, file.Cold)
+			data = append(data, warmthOf(file.File))
 		}
 	}
 	return disk.WriteLongFile(f.fs, f.path(snapshotName), version, [][]byte{data, s.state}, s.rest)
@@ -98,7 +115,8 @@ func decodeSnapshot(version byte, in *wire.Reader) (*stored, error) {
 		s.files[i].Extents = transfer.ReadExtents(in, s.files[i].Size)
 	}
 	for i := 0; version >= coldVersion && i < len(s.files); i++ {
-		s.files[i].Cold = in.Bool()
+		warmth := in.Below(uint64(archivedFile) + 1)
+		s.files[i].Cold, s.files[i].Archived = warmth >= uint64(coldFile), warmth == uint64(archivedFile)
 	}
 	s.state = in.Rest
 	return s, in.Err()

@@ -74,6 +74,8 @@ type Status struct {
 	Lacking int64
 	Stuck   time.Duration
 	Holders Holders
+	// Kept and Archived are its Listing's.
+	Kept, Archived int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
 	Why string
 
@@ -85,6 +87,8 @@ func (g *Group) Status() Status {
 	s := *g.status.Load()
 	s.Applied, s.FetchedBytes = g.applied.Load(), g.mender.received.Load()
 	s.Commit, s.Lacking = max(s.Commit, s.Applied), g.config.Cold.Lacking()
+	listing := g.Listing()
+	s.Kept, s.Archived = listing.Kept, listing.Archived
 	return s
 }
 
@@ -183,7 +187,7 @@ func (g *Group) why(s *Status) string {
 	case g.mender.closedFor != "":
 		return "mending " + g.mender.closedFor
 	case g.cold.closedFor != nil:
-		return "a command needs old data that it has yet to fetch, from " + g.cold.closedFor.Path + "; if this lasts, start the other replicas, or bring the vault back"
+		return "a command needs old data that it has yet to fetch, from " + g.cold.closedFor.Path + "; if this lasts, start the other replicas, or bring the vault or the archive back"
 	case r == nil:
 		return "installing a snapshot"
 	case s.Removed:

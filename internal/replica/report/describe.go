@@ -48,6 +48,7 @@ func (r *Reporter) Status() *api.Status {
 		}
 	}
 	describeHistory(s, members, g.Holders)
+	describeArchive(s, &r.File.Outposts[r.Home], members, here.Alarms)
 	for i, news := range gaps.Outposts {
 		o := r.describeOutpost(entry.Outpost(i), &outposts[i], here.Clock)
 		o.Overdue, o.GapUntil = durationpb.New(news.Missed), entry.Timestamp(news.Until)

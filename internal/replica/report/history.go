@@ -16,8 +16,8 @@ const stuckFor = 5 * time.Second
 // historyAlarm speaks only while some replica is fetching the history (R28). At other times, a missing copy has an alarm of its own.
 func historyAlarm(replicas status.Members, holders raftgroup.Holders, size int) string {
 	if stuck := replicas.Where(func(m status.Member) bool { return m.Cold.Stuck >= stuckFor }); stuck != 0 {
-		return fmt.Sprintf("no other replica and no vault gives replica %d the old data that it lacks, so requests that need that are turned away; "+
-			"start the replicas that are down, or bring the vault back", stuck.First().Number())
+		return fmt.Sprintf("no other replica and no store gives replica %d the old data that it lacks, so requests that need that are turned away; "+
+			"start the replicas that are down, or bring the vault or the archive back", stuck.First().Number())
 	}
 	if holders.Filling != 0 && holders.Copies() < raftgroup.CopiesNeeded(size) {
 		return fmt.Sprintf("the oldest history is known to be whole in only %d of the replicas and the vault, until replica %d has fetched it; "+
@@ -31,6 +31,7 @@ func describeHistory(s *api.Status, replicas status.Members, holders raftgroup.H
 	s.HistoryCopies, s.HistoryInVault = uint32(holders.Copies()), holders.Vault
 	for _, r := range s.Replicas {
 		slot := network.SlotNumbered(r.Number)
-		r.LackingBytes, r.HoldsHistory = replicas.At(slot).Cold.Lacking, holders.Replicas.Has(slot)
+		cold := replicas.At(slot).Cold
+		r.LackingBytes, r.KeptBytes, r.ArchivedBytes, r.HoldsHistory = cold.Lacking, cold.Kept, cold.Archived, holders.Replicas.Has(slot)
 	}
 }

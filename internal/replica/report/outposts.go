@@ -126,8 +126,12 @@ func (r *Reporter) Own(s *ledger.Summary) status.Outpost {
 		alarm(status.AlarmDisk, "%s", detail)
 	}
 	o.VaultLag = r.Vault.Lag(replicas)
-	if detail := r.Vault.Alarm(replicas, o.VaultLag, g.HasMajority); detail != "" {
-		alarm(status.AlarmVault, "%s", detail)
+	ofVault := r.Vault.Alarm(replicas, o.VaultLag, g.HasMajority)
+	if ofVault != "" {
+		alarm(status.AlarmVault, "%s", ofVault)
+	}
+	if detail := archiveAlarm(&r.File.Outposts[r.Home], replicas, ofVault != ""); detail != "" {
+		alarm(status.AlarmArchive, "%s", detail)
 	}
 	if detail := historyAlarm(replicas, g.Holders, g.Members.Count()); detail != "" {
 		alarm(status.AlarmHistory, "%s", detail)

@@ -29,12 +29,13 @@ const (
 	AlarmGivenUp      AlarmKind = "given_up"
 	AlarmCurrency     AlarmKind = "currency"
 	AlarmHistory      AlarmKind = "history"
+	AlarmArchive      AlarmKind = "archive"
 	AlarmBuildings    AlarmKind = "buildings"
 	AlarmCarried      AlarmKind = "carried"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings, AlarmHistory, AlarmCarried}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload, AlarmVault, AlarmUnforwarded, AlarmSetAside, AlarmGivenUp, AlarmCurrency, AlarmBuildings, AlarmHistory, AlarmCarried, AlarmArchive}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -59,8 +59,7 @@ type Member struct {
 	Standstill Standstill `json:",omitzero"`
 	// Vault is how it finds the outpost's vault.
 	Vault vault.Report `json:",omitzero"`
-	// Cold is empty once it has all of the history.
-	Cold Cold `json:",omitzero"`
+	Cold  Cold         `json:",omitzero"`
 	// Keys is empty until some outpost rotates its keys.
 	Keys KeyReport `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
@@ -70,11 +69,13 @@ type Member struct {
 	WallAhead time.Duration `json:"-"`
 }
 
-// Cold is how far a replica is with the old files that it fetches while it serves (R28).
+// Cold is how far a replica is with the old files that it fetches while it serves, and that leave a bounded disk (R28).
 type Cold struct {
 	// Lacking is in bytes. Stuck is how long no other copy has given some of them, in wall time.
 	Lacking int64
 	Stuck   time.Duration `json:",omitempty"`
+	// Kept is the bytes of its snapshot's files that belong on its disk, and Archived of those that have left.
+	Kept, Archived int64 `json:",omitempty"`
 }
 
 // Members describes an outpost's replicas.

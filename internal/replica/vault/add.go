@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
@@ -36,12 +37,13 @@ type Added struct {
 // Add adds to a backup what it lacks of the data in dir, which is of the given lineage. A replica may be running from dir.
 // withTail adds the entries that the disk doesn't know to be committed. Add reads all of the snapshot, and all of
 // the backup that the result relies on, and replaces what is damaged. Nothing else may write to the backup meanwhile.
-func (v *Vault) Add(ctx context.Context, l Lineage, fs vfs.FS, dir string, withTail bool) (added Added, err error) {
+// The sources have the files that have left dir, so that the backup is whole by itself.
+func (v *Vault) Add(ctx context.Context, l Lineage, fs vfs.FS, dir string, withTail bool, sources ...cold.Source) (added Added, err error) {
 	if _, err := openAs(v.store, v.Owner, KindBackup); err != nil {
 		return added, err
 	}
 	for range addAttempts {
-		a := adder{ctx: ctx, vault: v, lineage: l, withTail: withTail, Added: Added{Bytes: added.Bytes}}
+		a := adder{ctx: ctx, vault: v, lineage: l, withTail: withTail, sources: sources, Added: Added{Bytes: added.Bytes}}
 		err = a.add(fs, dir)
 		if added = a.Added; a.logDone || !damaged(err) && !errors.Is(err, os.ErrNotExist) {
 			break
@@ -55,6 +57,7 @@ type adder struct {
 	vault    *Vault
 	lineage  Lineage
 	withTail bool
+	sources  []cold.Source
 	// serial is above every number that the lineage's objects have been written under, so it makes new names.
 	serial  uint64
 	logDone bool
@@ -62,7 +65,7 @@ type adder struct {
 }
 
 func (a *adder) add(fs vfs.FS, dir string) (err error) {
-	held, err := raftgroup.HoldSnapshot(fs, dir)
+	held, err := raftgroup.HoldSnapshot(fs, dir, a.sources...)
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (c *curator) tend(v *View) error {
 		c.verified.Store(nil) // whatever is there when it comes back must be compared with the log again
 		return err
 	}
-	if len(c.garbage) > 0 && !v.Filling {
+	if len(c.garbage) > 0 && !v.Pinned {
 		return c.prune(vault)
 	}
 	if c.Runtime.Now() >= c.surveyAt && len(v.State.Snapshots) > 0 {
@@ -192,7 +192,7 @@ func (c *curator) plan(e *evidence, v *View) error {
 		damage, err = c.readBack.plan(e, kept[0], max(kept[0].Index, s.From), c.settled, s.Confirmed, c.Runtime.Uint64())
 	}
 	pruned := s.Upload.Number
-	if v.Filling { // a replica may read any snapshot's cold files (R28)
+	if v.Pinned {
 		pruned = c.pruned
 	}
 	if err == nil && damage == nil && s.Damage == nil && c.pruned != pruned {

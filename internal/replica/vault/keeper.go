@@ -50,8 +50,8 @@ type View struct {
 	Recovering bool
 	// Dropped says that a restore has taken entries out of the outpost's stream.
 	Dropped bool
-	// Filling says that some replica has yet to fetch cold files.
-	Filling bool
+	// Pinned says that nothing may be pruned, since some replica has yet to fetch cold files, or some are being verified (R28).
+	Pinned bool
 	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
 	Aborted   []uint64
@@ -71,6 +71,7 @@ type Config struct {
 	Store   Store
 	Owner   Owner
 	Replica Replica
+	Archive Archiving
 	Slot    network.Slot
 	// OnChange is called when Verdict may give another answer.
 	OnChange func()
@@ -108,12 +109,15 @@ const MemoryBound = 3*extentBytes + 3*logObjectBytes
 //	shipper   sends the log, at the leader
 //	uploader  sends snapshots, at the replica that the leader has asked
 //	curator   adopts snapshots, prunes, and reads the vault back, at the leader
+//	archivist has files leave a bounded disk, and reads the archive back, at the leader
 type Keeper struct {
 	*site
 	guard    *guard
 	shipper  *shipper
 	uploader *uploader
 	curator  *curator
+	// archivist is nil if the outpost has no archive.
+	archivist *archivist
 	partReader
 	holding holding
 }
@@ -150,6 +154,9 @@ func NewKeeper(c Config) *Keeper {
 	k.shipper = newShipper(s, k.guard)
 	k.uploader = newUploader(s)
 	k.curator = newCurator(s, k.guard, k.shipper)
+	if c.Archive.Store != nil {
+		k.archivist = newArchivist(s)
+	}
 	return k
 }
 
@@ -158,6 +165,9 @@ func (k *Keeper) Start() {
 	k.Doubt()
 	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job} {
 		j.loop.Post(j.task)
+	}
+	if a := k.archivist; a != nil {
+		a.loop.Post(a.task)
 	}
 }
 
@@ -209,6 +219,11 @@ type trouble struct {
 
 // fail records a failure of the store.
 func (j *job) fail(err error) {
+	j.note(err)
+	j.rest(retryEvery)
+}
+
+func (j *job) note(err error) {
 	t := trouble{err.Error(), j.Runtime.Now()}
 	if was, failing := j.troubles.Load(j.name); failing {
 		t.since = was.(trouble).since
@@ -216,7 +231,6 @@ func (j *job) fail(err error) {
 		j.Log.Warn("the vault can't be used", "job", j.name, "err", err)
 	}
 	j.troubles.Store(j.name, t)
-	j.rest(retryEvery)
 }
 
 // mended forgets the job's failure.

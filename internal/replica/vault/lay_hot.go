@@ -7,27 +7,39 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // LayHot is Lay without the cold files, which the restored replicas read from the vault while they serve (R28).
 func (v *Vault) LayHot(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+	return v.LayWithout(ctx, lineage, fs, dir, nil)
+}
+
+// LayWithout is Lay without the archived files that the restored outpost has stored elsewhere. Its disks may have no room for those.
+func (v *Vault) LayWithout(ctx context.Context, lineage uint64, fs vfs.FS, dir string, stored func(transfer.File) bool) (Laid, error) {
 	return v.read(ctx, lineage, true, func(p raftlog.Point) (layer, error) {
 		l, err := raftgroup.NewLayer(fs, dir, p)
-		return hotLayer{l}, err
+		return partLayer{l, stored}, err
 	})
 }
 
-type hotLayer struct{ *raftgroup.Layer }
+// partLayer goes without some cold files. stored is nil if it goes without all that it can.
+type partLayer struct {
+	*raftgroup.Layer
+	stored func(transfer.File) bool
+}
 
 // wanted notes the files that may be left in the vault, and drops the lists that have no others. A file that is new in this snapshot may not be left: if it
 // is damaged, the snapshot before and the log can still make it, but only until the outpost has gone on from here.
-func (r *reading) wanted(m *manifest, description []byte) (*manifest, error) {
-	to, hot := r.to.(hotLayer)
-	if !hot {
+func (r *reading) wanted(m *manifest, description []byte) (_ *manifest, err error) {
+	to, partial := r.to.(partLayer)
+	if !partial {
 		return m, nil
+	} else if to.stored != nil {
+		r.left, err = to.Defer(description, func(f transfer.File) bool { return f.Archived && to.stored(f) })
+		return m, err
 	}
 	before, err := r.snapshotBefore()
 	if err != nil {
@@ -48,8 +60,8 @@ func (r *reading) wanted(m *manifest, description []byte) (*manifest, error) {
 	if before != nil {
 		note(before.Files)
 	}
-	r.left, err = to.Defer(description, func(f disk.File) bool {
-		if before == nil {
+	r.left, err = to.Defer(description, func(f transfer.File) bool {
+		if before == nil || f.Archived {
 			return true
 		}
 		now, then := m.settledIn(shardOf(f.Name)), before.settledIn(shardOf(f.Name))

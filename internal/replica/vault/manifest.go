@@ -123,7 +123,18 @@ func (m *manifest) bytes() (total int64) {
 func (v *Vault) getExtent(e extent) ([]byte, error) {
 	data, err := v.get(extentShelf + e.Name)
 	if err == nil && (int64(len(data)) != e.Size || hash(data) != e.hash()) {
-		return nil, disk.Corruptf("%s in %s fails its checksum", extentShelf+e.Name, v)
+		err = disk.Corruptf("%s in %s fails its checksum", extentShelf+e.Name, v)
+	}
+	if damaged(err) {
+		return nil, badExtentError{err, e.Name}
 	}
 	return data, err
 }
+
+// badExtentError is damage to the extent of some name.
+type badExtentError struct {
+	error
+	name string
+}
+
+func (b badExtentError) Unwrap() error { return b.error }

@@ -29,6 +29,8 @@ type Report struct {
 	Clears *Clearance `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
 	Uploading bool `json:",omitempty"`
+	// Archive says why this replica can't use the archive, or that the leader is mending it. Stalled says why the leader's last files could not leave.
+	Archive, Stalled string `json:",omitempty"`
 	// Lost is a log entry that the vault has lost, and that has not been read back since. Only a leader knows of one.
 	Lost uint64 `json:",omitempty"`
 }
@@ -53,6 +55,9 @@ func (k *Keeper) Report() (r Report) {
 		if t, failing := k.troubles.Load(job); failing && now >= t.(trouble).since+lasting {
 			r.Trouble = t.(trouble).text
 		}
+	}
+	if k.archivist != nil {
+		r.Archive, r.Stalled = k.archivist.report(now), textOf(&k.archivist.stalled)
 	}
 	return r
 }

@@ -53,13 +53,16 @@ func OwnerOf(n *network.Network, home entry.Outpost) Owner {
 
 func (o Owner) String() string { return fmt.Sprintf("%s of the network %s", o.Outpost, o.Network) }
 
+func (o Owner) root() string { return url.QueryEscape(o.Outpost+"."+o.Network) + "/" }
+
 // Kind says who writes to a vault.
 type Kind string
 
-// An outpost's replicas write only to a KindVault, and Add only to a KindBackup.
+// An outpost's replicas write only to a KindVault and a KindArchive, and Add only to a KindBackup.
 const (
-	KindVault  Kind = "vault"
-	KindBackup Kind = "backup"
+	KindVault   Kind = "vault"
+	KindBackup  Kind = "backup"
+	KindArchive Kind = "archive"
 )
 
 type marker struct {
@@ -128,7 +131,7 @@ func Open(s Store, owner Owner) (*Vault, error) {
 	case m.Owner != owner:
 		return nil, m.foreignTo(owner, s)
 	}
-	return &Vault{Owner: owner, Kind: m.Kind, store: s, root: url.QueryEscape(owner.Outpost+"."+owner.Network) + "/", making: m.Making}, nil
+	return &Vault{Owner: owner, Kind: m.Kind, store: s, root: owner.root(), making: m.Making}, nil
 }
 
 func (m marker) foreignTo(owner Owner, s Store) error {

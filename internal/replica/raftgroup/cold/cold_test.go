@@ -70,7 +70,8 @@ func (r *rig) start() {
 	}}
 	r.fs = Over(r.disk)
 	r.filler = NewFiller(Config{
-		FS: r.fs, Loop: l, Now: process.Now, Donors: func() []Donor { return []Donor{donor} }, MayFill: func() bool { return r.mayFill },
+		FS: r.fs, Loop: l, Now: process.Now, Donors: func(bool) []Donor { return []Donor{donor} }, MayFill: func() bool { return r.mayFill },
+		Cache:    Cache{Path: "/cache", Bytes: cacheBytes, PageBytes: extentBytes / 10, Cramped: func() bool { return false }},
 		OnDenied: func(time.Duration) {}, OnWhole: func() {}, OnError: r.must,
 	})
 	r.must(r.filler.Start("/state", r.files))

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -31,8 +32,9 @@ type Config struct {
 	FS   *FS
 	Loop loop.Loop
 	Now  func() time.Duration
-	// Donors lists the places to ask, the best first.
-	Donors func() []Donor
+	// Donors lists the places to ask for a file that is archived, or is not, the best first.
+	Donors func(archived bool) []Donor
+	Cache  Cache
 	// Rate, if set, caps the bytes a second that no read is waiting for.
 	Rate int64
 	// MayFill reports whether now is a time for such bytes.
@@ -78,6 +80,7 @@ type failure struct{ first, last time.Duration }
 // NewFiller makes the FS's only filler.
 func NewFiller(c Config) *Filler {
 	f := &Filler{Config: c, jobs: map[spot]*job{}, waiters: map[spot][]func(bool){}, failures: map[spot]failure{}, listedAt: never}
+	c.FS.cache.Cache, c.FS.cache.fs = c.Cache, c.FS.FS
 	c.FS.onMiss = func(s spot) {
 		if f.queued.Add(1) > maxUrgent {
 			f.queued.Add(-1)
@@ -99,15 +102,15 @@ func (f *Filler) Start(dir string, files []transfer.File) error {
 	f.Stop()
 	lacked, err := Lacked(f.FS.FS, dir, files)
 	if err == nil {
-		err = place(f.FS.FS, dir, lacked)
+		err = cmp.Or(Place(f.FS.FS, dir, lacked), emptyArchived(f.FS.FS, dir, lacked))
 	}
-	if err == nil && len(lacked) == 0 {
+	if err == nil && !slices.ContainsFunc(lacked, func(l transfer.File) bool { return !l.Archived }) {
 		err = writeList(f.FS.FS, dir, nil)
 	}
 	if err != nil {
 		return err
 	}
-	if f.dir, f.files = dir, f.FS.track(dir, lacked); len(lacked) > 0 {
+	if f.dir, f.files = dir, f.FS.track(dir, lacked); len(f.files) > 0 {
 		f.listedAt = f.Now()
 		f.Loop.Post(f.work)
 	}
@@ -134,7 +137,7 @@ func (f *Filler) Stuck() time.Duration {
 }
 
 // Await calls done once what a read has missed is here, or no donor has it, or patience has run out.
-// It also waits for so many of the extents around, but goes by that one alone.
+// It also waits for so many of the extents around, but goes by that one alone. That is for a command, so it keeps them all until Leave.
 func (f *Filler) Await(miss *disk.ColdRead, around int, patience time.Duration, done func(fetched bool)) {
 	f.Loop.Post(func() {
 		file := f.FS.find(miss.Path)
@@ -145,7 +148,7 @@ func (f *Filler) Await(miss *disk.ColdRead, around int, patience time.Duration, 
 		missed := file.spotAt(miss.Offset)
 		end := sync.OnceFunc(func() { done(file.dropped.Load() || f.FS.has(missed)) })
 		spots := []spot{missed}
-		for first, i := missed.extent-missed.extent%(around+1), 0; i <= around && first+i < len(file.extents); i++ {
+		for first, i := missed.extent-missed.extent%(around+1), 0; i <= around && first+i < len(file.Extents.Sums); i++ {
 			if first+i != missed.extent {
 				spots = append(spots, spot{file, first + i})
 			}
@@ -154,6 +157,9 @@ func (f *Filler) Await(miss *disk.ColdRead, around int, patience time.Duration, 
 		f.Loop.After(patience, end)
 		for _, s := range spots {
 			f.waiters[s] = append(f.waiters[s], func(fetched bool) {
+				if around > 0 && s.Archived {
+					f.FS.cache.hold(s.part())
+				}
 				if left--; left == 0 || !fetched {
 					end()
 				}
@@ -199,7 +205,7 @@ func (f *Filler) work() {
 		f.urgent = f.urgent[1:]
 		f.begin(s, true)
 	}
-	for f.FS.Lacking() > 0 && f.running(false) < behindJobs {
+	for (f.FS.Lacking() > 0 || len(f.failed) > 0) && f.running(false) < behindJobs {
 		if rest := f.restUntil - f.Now(); rest > 0 {
 			f.wake(rest)
 			return

@@ -7,11 +7,12 @@
 //
 // The only durable state is a list of the files that may be incomplete (list.go). A file leaves it after it has been synced.
 // After a crash, the sums tell which extents had arrived.
+//
+// On a bounded disk, files also leave again (archived.go).
 package cold
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
-// FS is a disk.Partial, which the machine's files must be read through. It costs nothing for files that were whole when they were opened.
+// FS is a disk.Partial, which the machine's files must be read through.
 type FS struct {
 	vfs.FS
 
@@ -30,6 +31,9 @@ type FS struct {
 	dir string
 	// byPath has the files that are not durably whole.
 	byPath map[string]*file
+	// open has the handles of each file.
+	open  map[string][]*handle
+	cache cache
 	// onMiss is told of each read that has failed.
 	onMiss func(spot)
 
@@ -68,9 +72,9 @@ func (s spot) part() transfer.Part { return s.Extent(s.extent) }
 func (f *file) spotAt(offset int64) spot { return spot{f, int(offset / f.Extents.Bytes)} }
 
 // Over wraps a file system. It lacks nothing until a Filler is started.
-func Over(base vfs.FS) *FS { return &FS{FS: base, onMiss: func(spot) {}} }
+func Over(base vfs.FS) *FS { return &FS{FS: base, open: map[string][]*handle{}, onMiss: func(spot) {}} }
 
-// Lacking is how many bytes are not known to be here. It is 0 only once every file is durably whole.
+// Lacking is how many bytes are not known to be here. It is 0 only once every file is durably whole or archived.
 func (c *FS) Lacking() int64 { return c.lacking.Load() }
 
 // Lacks implements disk.Partial.
@@ -79,19 +83,16 @@ func (c *FS) Lacks(path string) bool { return c.find(path) != nil }
 // Holds reports whether some bytes of a file can be read. Unlike a read, it doesn't send for them.
 func (c *FS) Holds(path string, from, end int64) bool {
 	f := c.find(path)
-	return f == nil || len(c.missing(f, from, end)) == 0
+	return f == nil || !f.Archived && len(c.missing(f, from, end)) == 0
 }
 
 func (c *FS) find(path string) *file {
-	if c.Lacking() == 0 {
-		return nil
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.byPath[path]
 }
 
-// track replaces the files that are lacked, and gives them.
+// track replaces the files that are lacked, and gives those that are to be filled in.
 func (c *FS) track(dir string, lacked []transfer.File) (files []*file) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,8 +100,13 @@ func (c *FS) track(dir string, lacked []transfer.File) (files []*file) {
 		f.dropped.Store(true)
 	}
 	c.dir, c.byPath = dir, make(map[string]*file, len(lacked))
+	clear(c.open) // a later folder may have the same name
 	var bytes int64
 	for _, l := range lacked {
+		if path := c.PathJoin(dir, l.Name); l.Archived {
+			c.byPath[path] = &file{File: l, path: path}
+			continue
+		}
 		n := len(l.Extents.Sums)
 		f := &file{File: l, path: c.PathJoin(dir, l.Name), extents: make([]presence, n), left: n}
 		// One more byte stands for the file's sync.
@@ -114,11 +120,18 @@ func (c *FS) track(dir string, lacked []transfer.File) (files []*file) {
 func (c *FS) untrack(f *file, why *atomic.Bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.untrackLocked(f, why)
+}
+
+func (c *FS) untrackLocked(f *file, why *atomic.Bool) {
 	if c.byPath[f.path] != f {
 		return
 	}
 	why.Store(true)
 	delete(c.byPath, f.path)
+	if f.Archived {
+		return
+	}
 	bytes := int64(1)
 	for i, p := range f.extents {
 		if p != present {
@@ -128,12 +141,14 @@ func (c *FS) untrack(f *file, why *atomic.Bool) {
 	c.lacking.Add(-bytes)
 }
 
-// names lists the files that are lacked, in order.
+// names lists the files that are being filled in, in order.
 func (c *FS) names() (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.byPath {
-		names = append(names, f.Name)
+		if !f.Archived {
+			names = append(names, f.Name)
+		}
 	}
 	slices.Sort(names)
 	return names
@@ -141,6 +156,9 @@ func (c *FS) names() (names []string) {
 
 // has reports whether an extent is here, and reads it if nobody has yet.
 func (c *FS) has(s spot) bool {
+	if s.Archived {
+		return c.cache.has(s.part())
+	}
 	c.mu.Lock()
 	was := s.extents[s.extent]
 	c.mu.Unlock()
@@ -181,7 +199,7 @@ func (c *FS) note(s spot, from, to presence) presence {
 func (c *FS) complete(f *file) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return f.left == 0
+	return f.left == 0 && !f.Archived
 }
 
 // missing lists the extents that some bytes need, and that are not here. What lies beyond the file's listed size is the machine's own.
@@ -197,32 +215,10 @@ func (c *FS) missing(f *file, from, end int64) (spots []spot) {
 	return spots
 }
 
-// Open implements vfs.FS.
-func (c *FS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	f := c.find(path)
-	opened, err := c.FS.Open(path, options...)
-	return c.guard(f, opened, err)
-}
-
-// OpenReadWrite implements vfs.FS.
-func (c *FS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	f := c.find(path)
-	opened, err := c.FS.OpenReadWrite(path, category, options...)
-	return c.guard(f, opened, err)
-}
-
-func (c *FS) guard(f *file, opened vfs.File, err error) (vfs.File, error) {
-	if f == nil || err != nil {
-		return opened, err
-	}
-	return &handle{File: opened, fs: c, of: f}, nil
-}
-
 // Stat implements vfs.FS.
 func (c *FS) Stat(path string) (vfs.FileInfo, error) {
-	f := c.find(path)
 	info, err := c.FS.Stat(path)
-	return f.describe(info, err)
+	return c.find(path).describe(info, err)
 }
 
 func (f *file) describe(info vfs.FileInfo, err error) (vfs.FileInfo, error) {
@@ -239,12 +235,6 @@ type resized struct {
 
 func (r resized) Size() int64 { return r.size }
 
-// Create implements vfs.FS.
-func (c *FS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	c.drop(path)
-	return c.FS.Create(path, category)
-}
-
 // Remove implements vfs.FS.
 func (c *FS) Remove(path string) error {
 	c.drop(path)
@@ -252,36 +242,10 @@ func (c *FS) Remove(path string) error {
 }
 
 func (c *FS) drop(path string) {
-	if f := c.find(path); f != nil {
-		c.untrack(f, &f.dropped)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.open, path)
+	if f := c.byPath[path]; f != nil {
+		c.untrackLocked(f, &f.dropped)
 	}
-}
-
-// handle is an open file that may still lack extents.
-type handle struct {
-	vfs.File
-	fs     *FS
-	of     *file
-	offset int64 // of the next Read
-}
-
-func (h *handle) Stat() (vfs.FileInfo, error) { return h.of.describe(h.File.Stat()) }
-
-func (h *handle) ReadAt(buf []byte, offset int64) (int, error) {
-	missing := h.fs.missing(h.of, offset, offset+int64(len(buf)))
-	if len(missing) == 0 {
-		return h.File.ReadAt(buf, offset)
-	}
-	for _, s := range missing {
-		h.fs.onMiss(s)
-	}
-	return 0, &disk.ColdRead{Path: h.of.path, Offset: missing[0].part().Offset}
-}
-
-func (h *handle) Read(buf []byte) (int, error) {
-	n, err := h.ReadAt(buf, h.offset)
-	if h.offset += int64(n); n > 0 && err == io.EOF { //nolint:errorlint // Readers give it bare.
-		err = nil
-	}
-	return n, err
 }

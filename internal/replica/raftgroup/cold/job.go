@@ -44,7 +44,7 @@ func (j *job) start() {
 		f.ended(j, nil)
 		return
 	}
-	j.donors = f.Donors()
+	j.donors = f.Donors(j.spot.Archived)
 	// A donor that hangs then costs its patience once for each file, and not for each extent.
 	if i := slices.IndexFunc(j.donors, func(d Donor) bool { return d.Name == f.served.donor }); i > 0 && (f.served.file == j.spot.file || j.urgent) {
 		j.donors[0], j.donors[i] = j.donors[i], j.donors[0]
@@ -94,13 +94,20 @@ func (j *job) take(offset int64, data []byte) {
 		j.ask()
 	} else {
 		f.served.file, f.served.donor = j.spot.file, j.donors[0].Name
-		f.FS.note(j.spot, absent, present)
+		if !j.spot.Archived {
+			f.FS.note(j.spot, absent, present)
+		}
 		f.ended(j, nil)
 	}
 }
 
 // write hands the bytes to the disk at once, since a large sync would stall the Raft log's.
 func (j *job) write(offset int64, data []byte) error {
+	if p := j.spot.part(); j.spot.Archived && int64(len(j.data)) == p.Size {
+		return j.filler.FS.cache.put(p, j.data)
+	} else if j.spot.Archived {
+		return nil
+	}
 	return j.withFile(func(out vfs.File) error {
 		for piece := range slices.Chunk(data, writeBytes) {
 			if _, err := out.WriteAt(piece, offset); err != nil {

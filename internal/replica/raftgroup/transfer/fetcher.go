@@ -355,7 +355,7 @@ func (t *fetch) list() error {
 	total := t.files[0].Size
 	for i := range files {
 		f := &files[i]
-		if kept[f.Name] || t.hotOnly && f.MayWait() {
+		if kept[f.Name] || f.Waits(t.hotOnly) {
 			if t.files = append(t.files, nil); !kept[f.Name] {
 				t.lacked = append(t.lacked, *f)
 			}

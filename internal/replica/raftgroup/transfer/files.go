@@ -32,6 +32,9 @@ func Valid(f disk.File) bool { return f.Size >= 0 && filepath.IsLocal(f.Name) }
 // MayWait reports whether a replica can serve without the file, and fetch it from anywhere later.
 func (f *File) MayWait() bool { return f.Cold && f.Size > 0 && f.Extents.Bytes > 0 }
 
+// Waits reports whether a fetch leaves the file out.
+func (f *File) Waits(hotOnly bool) bool { return f.MayWait() && (hotOnly || f.Archived) }
+
 // Bytes adds up the sizes of some files.
 func Bytes(files []File) (total int64) {
 	for _, f := range files {

@@ -174,7 +174,7 @@ func Assemble(fs vfs.FS, to string, files []File, hotOnly bool, dir, ownDir stri
 	}
 	for _, f := range files {
 		from, ownPath, path := fs.PathJoin(dir, f.Name), fs.PathJoin(ownDir, f.Name), fs.PathJoin(to, f.Name)
-		fetched, ownSize, waits := sizeOf(fs, from), sizeOf(fs, ownPath), hotOnly && f.MayWait()
+		fetched, ownSize, waits := sizeOf(fs, from), sizeOf(fs, ownPath), f.Waits(hotOnly)
 		switch {
 		case fetched == f.Size && !waits:
 		case isOwn[f.Name] && ownSize >= f.Size:

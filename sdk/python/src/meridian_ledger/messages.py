@@ -1449,7 +1449,7 @@ class OutpostStatusAdvice:
 @dataclass(kw_only=True, slots=True)
 class OutpostStatusAlarm:
     kind: str = ""
-    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
+    """"fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "currency", "buildings", "carried", "history", "archive", "unclaimed", "unforwarded", "set_aside", "given_up", "covered", "receiver", "slow_replica", "contact_plan", "overload", "vault" or "stalled"."""
     detail: str = ""
     """Known only at the outpost itself, and given only to operators and auditors."""
 
@@ -1718,7 +1718,10 @@ class ReplicaStatus:
     lacking_bytes: int = 0
     """The bytes of old files that it has yet to fetch. It votes and serves meanwhile."""
     holds_history: bool = False
-    """It is up, and has all of the history."""
+    """It is up, and has all of the history that is not archived."""
+    kept_bytes: int = 0
+    """The bytes of its last snapshot's files that belong on its disk, and of those that have left for the vault and the archive."""
+    archived_bytes: int = 0
 
 
 @dataclass(kw_only=True, slots=True)
@@ -2008,6 +2011,10 @@ class Status:
     history_copies: int = 0
     """The fewest copies that any part of the history is known to have here: the replicas with holds_history, and the vault if history_in_vault is set."""
     history_in_vault: bool = False
+    disk_bound_bytes: int = 0
+    """The bound on each replica's disk, or 0 if there is none. Files that have left the disks have two copies at most, in the vault and the archive."""
+    history_in_archive: bool = False
+    """Files have left the disks, and every replica can use the archive, in which no damage is known."""
 
 
 @dataclass(kw_only=True, slots=True)

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/archiving"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// pins joins a replica to the archivist of its vault.Keeper, and tells its Raft group which files may leave the disk (R28).
+type pins struct {
+	state   *state
+	group   *groupRef
+	control committer
+}
+
+// Pins implements vault.ArchivingReplica.
+func (p pins) Pins() (now archiving.State, ok bool) {
+	l := p.state.ledger.Load()
+	if l == nil || l.Format() < ledger.Format7 {
+		return now, false
+	}
+	archiving.Part.Read(l, func(s *archiving.State) { now = *s })
+	return now, true
+}
+
+// CommitPins implements vault.ArchivingReplica.
+func (p pins) CommitPins(c archiving.Command, done func(error)) {
+	p.control.commit(ledger.Control{Part: archiving.Part.Command(c)}, done)
+}
+
+// Listing implements vault.ArchivingReplica.
+func (p pins) Listing() *raftgroup.Listing { return p.group.Load().Listing() }
+
+// verified gives raftgroup.Config's Verified. A replica that names no archive keeps what it has.
+func (v *vaulting) verified() func() map[uint64]bool {
+	if v.pins == nil {
+		return nil
+	}
+	return func() map[uint64]bool {
+		now, _ := v.pins.Pins()
+		return now.VerifiedSet()
+	}
+}
+
+// pinning reports whether some files are being verified. A pin that no archivist will end doesn't count.
+func (v *vaulting) pinning() bool { return v.pins != nil && v.pinned.Load() }
+
+// readArchive gives raftgroup.Config's ReadArchive.
+func (v *vaulting) readArchive() func(transfer.Part, func([]byte)) {
+	if v.pins == nil {
+		return nil
+	}
+	return v.keeper.ReadArchive
+}

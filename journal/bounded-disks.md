@@ -1,0 +1,56 @@
+# Bounded disks
+
+A model wrote this. It is the fourth step of R28, and builds on [serving from the hot state](cold-files.md).
+
+## The problem
+
+Nothing left a replica's disk. At the harder size that is about 480 GB a year, and a blackout that filled the disks left the operator nothing to do but add more.
+
+## The two stores
+
+| Option | Outcome |
+|---|---|
+| Both stores get a shelf of pinned files, beside the vault's snapshots | Not built. It is symmetric, but the vault would hold the history twice, or manifests, restores, backups and carrying would all need a second kind of file |
+| The archive is a second vault | Not built. It would need a second shipper, uploader and pruner, and a second check for old disks |
+| The vault stays as it is, and the archive has one object for each extent | Chosen. The vault's snapshots go on listing the files that have left, and an upload reads nothing that its base has. The archive has no manifest, no lineage and no pruner |
+
+Mending then needed almost no code. A read of an archived file asks one store and then the other. So the vault's uploader mends the vault by reading the replica's files as it always did, and the archive's scrub does the same. A new store is only a store with much damage.
+
+## What says that a file has left
+
+| Option | Outcome |
+|---|---|
+| A list in each replica's folder | Not built. A rebuilt replica or a restore would fetch the whole history onto a disk that is too small |
+| The ledger's state alone | Not built. A fetch and a restore must know before any ledger is open |
+| The log permits, and the snapshot records | Chosen. One byte for each file travels with every transfer, vault and backup. A verification forces a snapshot, since a full disk takes no payments and so cuts none for hours |
+
+A mark includes the lineage. Otherwise a restore from a backup, after both stores were lost, would replay old verifications and delete the files that it had just copied.
+
+The leader decides for all replicas, so a file is either on every disk or on none, and there is no third state to test.
+
+## Reads
+
+| Option | Outcome |
+|---|---|
+| Fill extents into the file, and punch them out again | Not built. The simulator's file system can't punch holes, and a backup may have the file open |
+| A cache of whole extents | Not built. A statement begins again after each miss, so a page whose 1,000 rows lie in as many extents would need 2 GB at once |
+| One file of 64 KiB pages, with a second chance for those that were read | Chosen. That page needs about 64 MB. Each page has a sum in memory, so the cache is never synced, and damage to it is a miss |
+
+Every open file now has a guard, since any may leave while it is open. That costs a read lock for each read, and was not measured by itself.
+
+## What failed on the way
+
+- **An outpost stopped for good** in one of the first 30 storms. A command needed more archived data than the cache held. Each replica closed, fetched, started again, and had lost the first extent by the time it had the last.
+  With files that are only being filled in, the fill had always ended that. Pages that a command has missed are now held until the next snapshot, even beyond the cache's size.
+  Stack traces showed that an advice can reach back into cold segments. That is rare, but on a bounded disk it needs a store to answer.
+- **A lost vault could not be replaced.** The first test on real processes found it. The leader's failure to verify a batch counted as trouble with the archive, so `vault create` saw no good store. The two are now reported apart.
+- Four storms failed because the simulator read the whole history in one call, which no cache of eight extents can serve. On bounded disks it now pages, as a client does.
+
+## Limits
+
+- A table of keys can be merged at one replica just before it leaves at another. The vault then keeps only one of the two forms, so the other has one copy, although its keys have at least two. If that copy is lost, the replica that lists it must be replaced. Preventing this needs merges to wait for the log, and was not built.
+- An archived table is never merged, so keys from long ago leave more tables to search.
+- The index of references is in no snapshot, so it neither leaves nor counts in `kept_bytes`. A rebuilt replica reads all archived details once to make it.
+- Files never come back, and nothing is ever deleted from an archive.
+- `backup create` reads every archived file again each time, and `backup compare` copies them all.
+- The alarm lasts for a whole pass after one bad extent. At 100 MB/s that is three hours for each TB *calc*.
