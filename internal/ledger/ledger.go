@@ -253,7 +253,14 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 	} else if l, saved, err = load(c, snapshot.State); err != nil {
 		return nil, err
 	}
-	if err := l.openStores(saved); err != nil {
+	// With millions of accounts, their rows and the advices' totals take about equally long.
+	jobs := [...]func() error{
+		func() error { return l.openStores(saved) },
+		func() error { return l.adviser.Author.Read(saved.State.Drafts, saved.totals) },
+	}
+	var errs [len(jobs)]error
+	c.Runtime.Parallel(len(jobs), func(i int) { errs[i] = jobs[i]() })
+	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, errors.Join(err, l.closeStores())
 	}
 	l.startUpkeep()

@@ -78,6 +78,8 @@ type savedState struct {
 	parts []byte
 	// accounts is the manifest of their folder, from Format5 on.
 	accounts []byte
+	// totals are those of the advices that are being written, from Format3 on.
+	totals []byte
 }
 
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
@@ -234,7 +236,7 @@ func (s *savedState) checkHome(c *Config) error {
 	return nil
 }
 
-// load makes a ledger with a snapshot's state. Its files are yet to be opened.
+// load makes a ledger with a snapshot's state. Its files are yet to be opened, and its advices' totals to be read.
 func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	r := wire.Reader{Rest: data}
 	format, saved, err := readSaved(&r)
@@ -252,7 +254,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	}
 	l := newLedger(c, saved.Names, table)
 	if format >= Format3 {
-		l.adviser.Author.Read(saved.State.Drafts, &r)
+		saved.totals = r.Bytes()
 	}
 	saved.accounts = l.readAccounts(&r, format)
 	if saved.Contacts != nil && l.adoptContacts(saved.Contacts) != nil {

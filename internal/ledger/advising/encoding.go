@@ -3,6 +3,7 @@ package advising
 import (
 	"io"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -48,15 +49,15 @@ func (c Copy) Close() {
 	}
 }
 
-// Read reads the string of bytes that Write wrote, given the drafts that were saved with it.
-func (a *Author) Read(drafts []Draft, from *wire.Reader) {
+// Read reads what Write wrote, given the drafts that were saved with it.
+func (a *Author) Read(drafts []Draft, data []byte) error {
 	var based [entry.MaxOutposts]bool
 	a.Drafts = drafts
 	for _, d := range drafts {
 		a.beginTotals(d.Receiver)
 		based[d.Receiver] = d.Base != 0
 	}
-	r := wire.Reader{Rest: from.Bytes()}
+	r := wire.Reader{Rest: data}
 	for len(r.Rest) > 0 {
 		id, total, paid := entry.Account(r.Uint()), entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Stamp(1)
 		if based[id.Home()] {
@@ -68,7 +69,8 @@ func (a *Author) Read(drafts []Draft, from *wire.Reader) {
 			r.Fail()
 		}
 	}
-	if r.Err() != nil {
-		from.Fail()
+	if err := r.Err(); err != nil {
+		return disk.Corruptf("the ledger's snapshot: the advices' totals: %v", err)
 	}
+	return nil
 }

@@ -114,7 +114,9 @@ func TestEveryAdviceIsExactAndWithinItsLimits(t *testing.T) {
 			if rng.IntN(20) == 0 {
 				saved, drafts := wire.Reader{Rest: encoded(t, a)}, a.Drafts
 				a.Forget()
-				a.Read(drafts, &saved)
+				if err := a.Read(drafts, saved.Bytes()); err != nil {
+					t.Fatal(err)
+				}
 			}
 			result, err := a.Begin(w, 0, o.StepEntries)()
 			if rng.IntN(4) == 0 {
