@@ -24,7 +24,7 @@ type Admin struct {
 type Founder struct {
 	Card Card `toml:"card"`
 	// Proof convinces the other outpost's replicas of this one's admin key, if their folders are from before format 5 and name none.
-	Proof Secret `toml:"proof"`
+	Proof Secret `toml:"proof,omitzero"`
 }
 
 // Grant is what an admin key gives to its outpost's replicas. It holds secrets.
