@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"regexp"
@@ -90,6 +91,11 @@ func (r *approvalReport) write(w io.Writer) {
 		fmt.Fprintf(w, "%s has approved it.\n", r.Approver.Person)
 	}
 	fmt.Fprintln(w, r.Call, r.Request.forPeople())
+	// Nobody can approve base64.
+	var message struct{ Document []byte }
+	if json.Unmarshal([]byte(r.Request), &message) == nil && message.Document != nil {
+		fmt.Fprintf(w, "Its document is:\n%s\n", words.PrintableLines(string(message.Document)))
+	}
 }
 
 type ruleReport struct {

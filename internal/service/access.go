@@ -39,7 +39,7 @@ var (
 	planReader     = access{func(c *token.Claims) bool { return c.Audits() || c.Maintains() }, "an auditor's, operator's or upkeep token", admission.Read, false}
 	keyHolder      = access{func(c *token.Claims) bool { return c.Operates() && c.Direct }, "a replica's own token", admission.Urgent, false}
 	auditorOrBank  = access{func(c *token.Claims) bool { return c.Audits() || c.Role == token.Bank }, "an auditor's, operator's or bank's token", admission.Read, false}
-	institution    = access{func(c *token.Claims) bool { return c.Pays() && c.Role != token.Holder }, "a bank's, gateway's or operator's token", admission.Payment, true}
+	institution    = access{func(c *token.Claims) bool { return c.Pays() && c.Role != token.Holder }, "a bank's, gateway's or operator's token", admission.Payment, false}
 )
 
 var accessByProcedure = map[string]access{

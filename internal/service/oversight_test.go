@@ -277,4 +277,9 @@ func TestABanksChangesAreRecordedAndNeedNoApproval(t *testing.T) {
 	rig.Must(bank.Deposit(ctx, &api.CashRequest{Key: "beyond", Account: "earth-1:1", AmountMinor: 1}))(t)
 	rig.Must(bank.IssueTokens(ctx, &api.IssueTokensRequest{Accounts: []string{"earth-1:1", "earth-1:2"}}))(t)
 	equal(t, "the trail", events(o.news()), "done Deposit; refused Deposit; done IssueTokens")
+
+	paid := rig.Must(bank.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: transfers(1, "earth-1:3")}))(t)
+	equal(t, "a message's payment, and its records", paid.Transactions[0].Status+events(o.news()), "ACSC")
+	back := rig.Must(bank.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: returns(1)}))(t)
+	equal(t, "a message's return, and its records", back.Transactions[0].Status+" "+events(o.news()), "ACSC done SubmitMessage")
 }
