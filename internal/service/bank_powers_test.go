@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,5 +128,23 @@ func TestNoCoverIsSettledByABankOrFromItsAccounts(t *testing.T) {
 	for _, c := range [][3]string{{"bank", "earth-1:1", api.ReasonForbidden}, {"operator", "earth-1:1", api.ReasonRejected}, {"operator", "earth-1:10", ""}} {
 		a, err := roles[c[0]].Withdraw(rig.Context(t), &api.CashRequest{Key: "k", Account: c[1], AmountMinor: 1, Memo: entry.SettlementMemo})
 		equal(t, "the "+c[0]+"'s settlement from "+c[1], client.Reason(err)+a.GetReason(), c[2])
+	}
+}
+
+// A bank may do with its own accounts what a gateway may, and these things besides.
+func TestEveryCallWithABanksToken(t *testing.T) {
+	t.Parallel()
+	const besides = `OpenAccount OpenAccounts Deposit Withdraw Freeze Unfreeze CloseAccount RenameAccount LimitAccount ReturnPayment IssueTokens ListTokens GetBankSettlement`
+	n, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}), rig.Context(t)
+	bank := newBank(t, n, "1-20", ample)
+	held := rig.Must(bank.PlaceHold(ctx, &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
+	sale := rig.Must(bank.Pay(ctx, &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
+	calls, c, methods := everyCall(held, sale), grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		name := methods.Get(i).Name()
+		may := strings.Contains(calls[name].allowed, "gateway") || slices.Contains(strings.Fields(besides), string(name))
+		if got := try(t, c, methods.Get(i), bank.Secret, strings.ReplaceAll(calls[name].body, "KEY", string(name))); may == (got == api.ReasonForbidden) {
+			t.Errorf("%s got %q", name, got)
+		}
 	}
 }
