@@ -115,9 +115,14 @@ const ReasonPayeeInDoubt = "payee_in_doubt"
 // ReasonOneCopy means that only the outpost's own disks are known to have a payment, so it signs no receipt yet. Ask again later.
 const ReasonOneCopy = "one_copy"
 
+// ReasonRequestInDoubt means that a request to pay can't be answered yet, since a restore could still take it back.
+const ReasonRequestInDoubt = "request_in_doubt"
+
 // PutOff reports whether a reason says that a request can't be decided yet, and has left its key unused.
 // A batch's row gets such a reason as "invalid", and a call of its own as "unavailable".
-func PutOff(reason string) bool { return reason == ReasonClockInDoubt || reason == ReasonPayeeInDoubt }
+func PutOff(reason string) bool {
+	return reason == ReasonClockInDoubt || reason == ReasonPayeeInDoubt || reason == ReasonRequestInDoubt
+}
 
 // Reasons that are errors in the request.
 const (

@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/banks.proto\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/days.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1bmeridian/v1/oversight.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/receipts.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/scheme.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xb6*\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x17meridian/v1/banks.proto\x1a\x17meridian/v1/books.proto\x1a\x1ameridian/v1/contacts.proto\x1a\x18meridian/v1/credit.proto\x1a\x16meridian/v1/days.proto\x1a\x16meridian/v1/keys.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1bmeridian/v1/oversight.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x1ameridian/v1/receipts.proto\x1a\x1ameridian/v1/replicas.proto\x1a\x18meridian/v1/roster.proto\x1a\x18meridian/v1/scheme.proto\x1a\x18meridian/v1/search.proto\x1a\x17meridian/v1/shops.proto\x1a\x18meridian/v1/status.proto2\xcd,\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12:\n" +
@@ -42,7 +42,12 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\tListHolds\x12\x1d.meridian.v1.ListHoldsRequest\x1a\x15.meridian.v1.HoldList\"\x03\x90\x02\x02\x129\n" +
 	"\x06Refund\x12\x1a.meridian.v1.RefundRequest\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\rReturnPayment\x12!.meridian.v1.ReturnPaymentRequest\x1a\x13.meridian.v1.Answer\x12N\n" +
-	"\rSubmitMessage\x12!.meridian.v1.SubmitMessageRequest\x1a\x1a.meridian.v1.MessageReport\x12V\n" +
+	"\rSubmitMessage\x12!.meridian.v1.SubmitMessageRequest\x1a\x1a.meridian.v1.MessageReport\x12B\n" +
+	"\x0eRequestPayment\x12\x1b.meridian.v1.PaymentRequest\x1a\x13.meridian.v1.Answer\x12=\n" +
+	"\n" +
+	"PayRequest\x12\x1a.meridian.v1.RequestAnswer\x1a\x13.meridian.v1.Answer\x12A\n" +
+	"\x0eDeclineRequest\x12\x1a.meridian.v1.RequestAnswer\x1a\x13.meridian.v1.Answer\x12O\n" +
+	"\fListRequests\x12 .meridian.v1.ListRequestsRequest\x1a\x18.meridian.v1.RequestList\"\x03\x90\x02\x02\x12V\n" +
 	"\rCancelPayment\x12!.meridian.v1.CancelPaymentRequest\x1a\".meridian.v1.CancelPaymentResponse\x12G\n" +
 	"\n" +
 	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x02\x12M\n" +
@@ -126,100 +131,104 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*RefundRequest)(nil),            // 12: meridian.v1.RefundRequest
 	(*ReturnPaymentRequest)(nil),     // 13: meridian.v1.ReturnPaymentRequest
 	(*SubmitMessageRequest)(nil),     // 14: meridian.v1.SubmitMessageRequest
-	(*CancelPaymentRequest)(nil),     // 15: meridian.v1.CancelPaymentRequest
-	(*GetBalanceRequest)(nil),        // 16: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 17: meridian.v1.GetStatementRequest
-	(*ListAccountsRequest)(nil),      // 18: meridian.v1.ListAccountsRequest
-	(*GetBooksRequest)(nil),          // 19: meridian.v1.GetBooksRequest
-	(*AccountFeedRequest)(nil),       // 20: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 21: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 22: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 23: meridian.v1.GetSettlementRequest
-	(*CloseDayRequest)(nil),          // 24: meridian.v1.CloseDayRequest
-	(*ListDaysRequest)(nil),          // 25: meridian.v1.ListDaysRequest
-	(*GetReceiptRequest)(nil),        // 26: meridian.v1.GetReceiptRequest
-	(*GetCheckpointRequest)(nil),     // 27: meridian.v1.GetCheckpointRequest
-	(*GetReceiptKeysRequest)(nil),    // 28: meridian.v1.GetReceiptKeysRequest
-	(*OpenAccountRequest)(nil),       // 29: meridian.v1.OpenAccountRequest
-	(*OpenAccountsRequest)(nil),      // 30: meridian.v1.OpenAccountsRequest
-	(*CashRequest)(nil),              // 31: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 32: meridian.v1.FreezeRequest
-	(*CloseAccountRequest)(nil),      // 33: meridian.v1.CloseAccountRequest
-	(*RenameAccountRequest)(nil),     // 34: meridian.v1.RenameAccountRequest
-	(*LimitAccountRequest)(nil),      // 35: meridian.v1.LimitAccountRequest
-	(*IssueTokenRequest)(nil),        // 36: meridian.v1.IssueTokenRequest
-	(*IssueTokensRequest)(nil),       // 37: meridian.v1.IssueTokensRequest
-	(*ListTokensRequest)(nil),        // 38: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 39: meridian.v1.RevokeTokenRequest
-	(*SignInRequest)(nil),            // 40: meridian.v1.SignInRequest
-	(*SetFourEyesRequest)(nil),       // 41: meridian.v1.SetFourEyesRequest
-	(*ListApprovalsRequest)(nil),     // 42: meridian.v1.ListApprovalsRequest
-	(*DecisionRequest)(nil),          // 43: meridian.v1.DecisionRequest
-	(*AuditTrailRequest)(nil),        // 44: meridian.v1.AuditTrailRequest
-	(*RecordUpkeepRequest)(nil),      // 45: meridian.v1.RecordUpkeepRequest
-	(*PlanConjunctionRequest)(nil),   // 46: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 47: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 48: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 49: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 50: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 51: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 52: meridian.v1.SetLeadRequest
-	(*SetCreditRequest)(nil),         // 53: meridian.v1.SetCreditRequest
-	(*GetCreditRequest)(nil),         // 54: meridian.v1.GetCreditRequest
-	(*AcceptClockRequest)(nil),       // 55: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 56: meridian.v1.VouchRequest
-	(*GetRosterRequest)(nil),         // 57: meridian.v1.GetRosterRequest
-	(*AddOutpostRequest)(nil),        // 58: meridian.v1.AddOutpostRequest
-	(*MoveOutpostRequest)(nil),       // 59: meridian.v1.MoveOutpostRequest
-	(*RetireOutpostRequest)(nil),     // 60: meridian.v1.RetireOutpostRequest
-	(*ExcuseOutpostRequest)(nil),     // 61: meridian.v1.ExcuseOutpostRequest
-	(*RotateKeysRequest)(nil),        // 62: meridian.v1.RotateKeysRequest
-	(*SetReplicasRequest)(nil),       // 63: meridian.v1.SetReplicasRequest
-	(*TakeOverRequest)(nil),          // 64: meridian.v1.TakeOverRequest
-	(*GetStatusRequest)(nil),         // 65: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 66: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 67: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 68: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 69: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 70: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 71: meridian.v1.FoundPayments
-	(*FoundReferences)(nil),          // 72: meridian.v1.FoundReferences
-	(*HoldList)(nil),                 // 73: meridian.v1.HoldList
-	(*MessageReport)(nil),            // 74: meridian.v1.MessageReport
-	(*CancelPaymentResponse)(nil),    // 75: meridian.v1.CancelPaymentResponse
-	(*Balance)(nil),                  // 76: meridian.v1.Balance
-	(*Statement)(nil),                // 77: meridian.v1.Statement
-	(*AccountList)(nil),              // 78: meridian.v1.AccountList
-	(*Books)(nil),                    // 79: meridian.v1.Books
-	(*AccountFeedPage)(nil),          // 80: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 81: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 82: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 83: meridian.v1.Settlement
-	(*BankSettlement)(nil),           // 84: meridian.v1.BankSettlement
-	(*Day)(nil),                      // 85: meridian.v1.Day
-	(*DayList)(nil),                  // 86: meridian.v1.DayList
-	(*SignedReceipt)(nil),            // 87: meridian.v1.SignedReceipt
-	(*SignedCheckpoint)(nil),         // 88: meridian.v1.SignedCheckpoint
-	(*ReceiptKeys)(nil),              // 89: meridian.v1.ReceiptKeys
-	(*OpenAccountsResponse)(nil),     // 90: meridian.v1.OpenAccountsResponse
-	(*IssueTokenResponse)(nil),       // 91: meridian.v1.IssueTokenResponse
-	(*IssueTokensResponse)(nil),      // 92: meridian.v1.IssueTokensResponse
-	(*ListTokensResponse)(nil),       // 93: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 94: meridian.v1.Done
-	(*SignInResponse)(nil),           // 95: meridian.v1.SignInResponse
-	(*FourEyes)(nil),                 // 96: meridian.v1.FourEyes
-	(*ApprovalList)(nil),             // 97: meridian.v1.ApprovalList
-	(*AuditTrail)(nil),               // 98: meridian.v1.AuditTrail
-	(*Plan)(nil),                     // 99: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 100: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 101: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 102: meridian.v1.ContactPlan
-	(*Credit)(nil),                   // 103: meridian.v1.Credit
-	(*AcceptClockResponse)(nil),      // 104: meridian.v1.AcceptClockResponse
-	(*Roster)(nil),                   // 105: meridian.v1.Roster
-	(*Keys)(nil),                     // 106: meridian.v1.Keys
-	(*Status)(nil),                   // 107: meridian.v1.Status
-	(*Location)(nil),                 // 108: meridian.v1.Location
+	(*PaymentRequest)(nil),           // 15: meridian.v1.PaymentRequest
+	(*RequestAnswer)(nil),            // 16: meridian.v1.RequestAnswer
+	(*ListRequestsRequest)(nil),      // 17: meridian.v1.ListRequestsRequest
+	(*CancelPaymentRequest)(nil),     // 18: meridian.v1.CancelPaymentRequest
+	(*GetBalanceRequest)(nil),        // 19: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 20: meridian.v1.GetStatementRequest
+	(*ListAccountsRequest)(nil),      // 21: meridian.v1.ListAccountsRequest
+	(*GetBooksRequest)(nil),          // 22: meridian.v1.GetBooksRequest
+	(*AccountFeedRequest)(nil),       // 23: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 24: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 25: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 26: meridian.v1.GetSettlementRequest
+	(*CloseDayRequest)(nil),          // 27: meridian.v1.CloseDayRequest
+	(*ListDaysRequest)(nil),          // 28: meridian.v1.ListDaysRequest
+	(*GetReceiptRequest)(nil),        // 29: meridian.v1.GetReceiptRequest
+	(*GetCheckpointRequest)(nil),     // 30: meridian.v1.GetCheckpointRequest
+	(*GetReceiptKeysRequest)(nil),    // 31: meridian.v1.GetReceiptKeysRequest
+	(*OpenAccountRequest)(nil),       // 32: meridian.v1.OpenAccountRequest
+	(*OpenAccountsRequest)(nil),      // 33: meridian.v1.OpenAccountsRequest
+	(*CashRequest)(nil),              // 34: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 35: meridian.v1.FreezeRequest
+	(*CloseAccountRequest)(nil),      // 36: meridian.v1.CloseAccountRequest
+	(*RenameAccountRequest)(nil),     // 37: meridian.v1.RenameAccountRequest
+	(*LimitAccountRequest)(nil),      // 38: meridian.v1.LimitAccountRequest
+	(*IssueTokenRequest)(nil),        // 39: meridian.v1.IssueTokenRequest
+	(*IssueTokensRequest)(nil),       // 40: meridian.v1.IssueTokensRequest
+	(*ListTokensRequest)(nil),        // 41: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 42: meridian.v1.RevokeTokenRequest
+	(*SignInRequest)(nil),            // 43: meridian.v1.SignInRequest
+	(*SetFourEyesRequest)(nil),       // 44: meridian.v1.SetFourEyesRequest
+	(*ListApprovalsRequest)(nil),     // 45: meridian.v1.ListApprovalsRequest
+	(*DecisionRequest)(nil),          // 46: meridian.v1.DecisionRequest
+	(*AuditTrailRequest)(nil),        // 47: meridian.v1.AuditTrailRequest
+	(*RecordUpkeepRequest)(nil),      // 48: meridian.v1.RecordUpkeepRequest
+	(*PlanConjunctionRequest)(nil),   // 49: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 50: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 51: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 52: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 53: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 54: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 55: meridian.v1.SetLeadRequest
+	(*SetCreditRequest)(nil),         // 56: meridian.v1.SetCreditRequest
+	(*GetCreditRequest)(nil),         // 57: meridian.v1.GetCreditRequest
+	(*AcceptClockRequest)(nil),       // 58: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 59: meridian.v1.VouchRequest
+	(*GetRosterRequest)(nil),         // 60: meridian.v1.GetRosterRequest
+	(*AddOutpostRequest)(nil),        // 61: meridian.v1.AddOutpostRequest
+	(*MoveOutpostRequest)(nil),       // 62: meridian.v1.MoveOutpostRequest
+	(*RetireOutpostRequest)(nil),     // 63: meridian.v1.RetireOutpostRequest
+	(*ExcuseOutpostRequest)(nil),     // 64: meridian.v1.ExcuseOutpostRequest
+	(*RotateKeysRequest)(nil),        // 65: meridian.v1.RotateKeysRequest
+	(*SetReplicasRequest)(nil),       // 66: meridian.v1.SetReplicasRequest
+	(*TakeOverRequest)(nil),          // 67: meridian.v1.TakeOverRequest
+	(*GetStatusRequest)(nil),         // 68: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 69: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 70: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 71: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 72: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 73: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 74: meridian.v1.FoundPayments
+	(*FoundReferences)(nil),          // 75: meridian.v1.FoundReferences
+	(*HoldList)(nil),                 // 76: meridian.v1.HoldList
+	(*MessageReport)(nil),            // 77: meridian.v1.MessageReport
+	(*RequestList)(nil),              // 78: meridian.v1.RequestList
+	(*CancelPaymentResponse)(nil),    // 79: meridian.v1.CancelPaymentResponse
+	(*Balance)(nil),                  // 80: meridian.v1.Balance
+	(*Statement)(nil),                // 81: meridian.v1.Statement
+	(*AccountList)(nil),              // 82: meridian.v1.AccountList
+	(*Books)(nil),                    // 83: meridian.v1.Books
+	(*AccountFeedPage)(nil),          // 84: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 85: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 86: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 87: meridian.v1.Settlement
+	(*BankSettlement)(nil),           // 88: meridian.v1.BankSettlement
+	(*Day)(nil),                      // 89: meridian.v1.Day
+	(*DayList)(nil),                  // 90: meridian.v1.DayList
+	(*SignedReceipt)(nil),            // 91: meridian.v1.SignedReceipt
+	(*SignedCheckpoint)(nil),         // 92: meridian.v1.SignedCheckpoint
+	(*ReceiptKeys)(nil),              // 93: meridian.v1.ReceiptKeys
+	(*OpenAccountsResponse)(nil),     // 94: meridian.v1.OpenAccountsResponse
+	(*IssueTokenResponse)(nil),       // 95: meridian.v1.IssueTokenResponse
+	(*IssueTokensResponse)(nil),      // 96: meridian.v1.IssueTokensResponse
+	(*ListTokensResponse)(nil),       // 97: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 98: meridian.v1.Done
+	(*SignInResponse)(nil),           // 99: meridian.v1.SignInResponse
+	(*FourEyes)(nil),                 // 100: meridian.v1.FourEyes
+	(*ApprovalList)(nil),             // 101: meridian.v1.ApprovalList
+	(*AuditTrail)(nil),               // 102: meridian.v1.AuditTrail
+	(*Plan)(nil),                     // 103: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 104: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 105: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 106: meridian.v1.ContactPlan
+	(*Credit)(nil),                   // 107: meridian.v1.Credit
+	(*AcceptClockResponse)(nil),      // 108: meridian.v1.AcceptClockResponse
+	(*Roster)(nil),                   // 109: meridian.v1.Roster
+	(*Keys)(nil),                     // 110: meridian.v1.Keys
+	(*Status)(nil),                   // 111: meridian.v1.Status
+	(*Location)(nil),                 // 112: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,   // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -237,141 +246,149 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	12,  // 12: meridian.v1.Ledger.Refund:input_type -> meridian.v1.RefundRequest
 	13,  // 13: meridian.v1.Ledger.ReturnPayment:input_type -> meridian.v1.ReturnPaymentRequest
 	14,  // 14: meridian.v1.Ledger.SubmitMessage:input_type -> meridian.v1.SubmitMessageRequest
-	15,  // 15: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
-	16,  // 16: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	17,  // 17: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	18,  // 18: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
-	19,  // 19: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
-	20,  // 20: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	20,  // 21: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	21,  // 22: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	21,  // 23: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	22,  // 24: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	23,  // 25: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	23,  // 26: meridian.v1.Ledger.GetBankSettlement:input_type -> meridian.v1.GetSettlementRequest
-	24,  // 27: meridian.v1.Ledger.CloseDay:input_type -> meridian.v1.CloseDayRequest
-	25,  // 28: meridian.v1.Ledger.ListDays:input_type -> meridian.v1.ListDaysRequest
-	26,  // 29: meridian.v1.Ledger.GetReceipt:input_type -> meridian.v1.GetReceiptRequest
-	27,  // 30: meridian.v1.Ledger.GetCheckpoint:input_type -> meridian.v1.GetCheckpointRequest
-	28,  // 31: meridian.v1.Ledger.GetReceiptKeys:input_type -> meridian.v1.GetReceiptKeysRequest
-	29,  // 32: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	30,  // 33: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
-	31,  // 34: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	31,  // 35: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	32,  // 36: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	32,  // 37: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	33,  // 38: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
-	34,  // 39: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
-	35,  // 40: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
-	36,  // 41: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	37,  // 42: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
-	38,  // 43: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	39,  // 44: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	40,  // 45: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
-	41,  // 46: meridian.v1.Ledger.SetFourEyes:input_type -> meridian.v1.SetFourEyesRequest
-	42,  // 47: meridian.v1.Ledger.ListApprovals:input_type -> meridian.v1.ListApprovalsRequest
-	43,  // 48: meridian.v1.Ledger.Approve:input_type -> meridian.v1.DecisionRequest
-	43,  // 49: meridian.v1.Ledger.Decline:input_type -> meridian.v1.DecisionRequest
-	44,  // 50: meridian.v1.Ledger.GetAuditTrail:input_type -> meridian.v1.AuditTrailRequest
-	45,  // 51: meridian.v1.Ledger.RecordUpkeep:input_type -> meridian.v1.RecordUpkeepRequest
-	46,  // 52: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	47,  // 53: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	48,  // 54: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	49,  // 55: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	49,  // 56: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	50,  // 57: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	51,  // 58: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	52,  // 59: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	53,  // 60: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
-	54,  // 61: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
-	55,  // 62: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	56,  // 63: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	57,  // 64: meridian.v1.Ledger.GetRoster:input_type -> meridian.v1.GetRosterRequest
-	58,  // 65: meridian.v1.Ledger.AddOutpost:input_type -> meridian.v1.AddOutpostRequest
-	59,  // 66: meridian.v1.Ledger.MoveOutpost:input_type -> meridian.v1.MoveOutpostRequest
-	60,  // 67: meridian.v1.Ledger.RetireOutpost:input_type -> meridian.v1.RetireOutpostRequest
-	61,  // 68: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
-	62,  // 69: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
-	63,  // 70: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
-	64,  // 71: meridian.v1.Ledger.TakeOver:input_type -> meridian.v1.TakeOverRequest
-	65,  // 72: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	66,  // 73: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	67,  // 74: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	68,  // 75: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	67,  // 76: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
-	68,  // 77: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
-	69,  // 78: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	70,  // 79: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	71,  // 80: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	72,  // 81: meridian.v1.Ledger.FindReference:output_type -> meridian.v1.FoundReferences
-	67,  // 82: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
-	67,  // 83: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
-	67,  // 84: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
-	73,  // 85: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
-	67,  // 86: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
-	67,  // 87: meridian.v1.Ledger.ReturnPayment:output_type -> meridian.v1.Answer
-	74,  // 88: meridian.v1.Ledger.SubmitMessage:output_type -> meridian.v1.MessageReport
-	75,  // 89: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
-	76,  // 90: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	77,  // 91: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	78,  // 92: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
-	79,  // 93: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
-	80,  // 94: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	80,  // 95: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	81,  // 96: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	81,  // 97: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	82,  // 98: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	83,  // 99: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	84,  // 100: meridian.v1.Ledger.GetBankSettlement:output_type -> meridian.v1.BankSettlement
-	85,  // 101: meridian.v1.Ledger.CloseDay:output_type -> meridian.v1.Day
-	86,  // 102: meridian.v1.Ledger.ListDays:output_type -> meridian.v1.DayList
-	87,  // 103: meridian.v1.Ledger.GetReceipt:output_type -> meridian.v1.SignedReceipt
-	88,  // 104: meridian.v1.Ledger.GetCheckpoint:output_type -> meridian.v1.SignedCheckpoint
-	89,  // 105: meridian.v1.Ledger.GetReceiptKeys:output_type -> meridian.v1.ReceiptKeys
-	67,  // 106: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	90,  // 107: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
-	67,  // 108: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	67,  // 109: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	67,  // 110: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	67,  // 111: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	67,  // 112: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
-	67,  // 113: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
-	67,  // 114: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
-	91,  // 115: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	92,  // 116: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
-	93,  // 117: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	94,  // 118: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	95,  // 119: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
-	96,  // 120: meridian.v1.Ledger.SetFourEyes:output_type -> meridian.v1.FourEyes
-	97,  // 121: meridian.v1.Ledger.ListApprovals:output_type -> meridian.v1.ApprovalList
-	94,  // 122: meridian.v1.Ledger.Approve:output_type -> meridian.v1.Done
-	94,  // 123: meridian.v1.Ledger.Decline:output_type -> meridian.v1.Done
-	98,  // 124: meridian.v1.Ledger.GetAuditTrail:output_type -> meridian.v1.AuditTrail
-	94,  // 125: meridian.v1.Ledger.RecordUpkeep:output_type -> meridian.v1.Done
-	99,  // 126: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	100, // 127: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	94,  // 128: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	101, // 129: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	101, // 130: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	94,  // 131: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	102, // 132: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	94,  // 133: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	103, // 134: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
-	103, // 135: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
-	104, // 136: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	94,  // 137: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	105, // 138: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
-	105, // 139: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
-	105, // 140: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
-	105, // 141: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
-	105, // 142: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
-	106, // 143: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
-	94,  // 144: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
-	94,  // 145: meridian.v1.Ledger.TakeOver:output_type -> meridian.v1.Done
-	107, // 146: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	108, // 147: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	74,  // [74:148] is the sub-list for method output_type
-	0,   // [0:74] is the sub-list for method input_type
+	15,  // 15: meridian.v1.Ledger.RequestPayment:input_type -> meridian.v1.PaymentRequest
+	16,  // 16: meridian.v1.Ledger.PayRequest:input_type -> meridian.v1.RequestAnswer
+	16,  // 17: meridian.v1.Ledger.DeclineRequest:input_type -> meridian.v1.RequestAnswer
+	17,  // 18: meridian.v1.Ledger.ListRequests:input_type -> meridian.v1.ListRequestsRequest
+	18,  // 19: meridian.v1.Ledger.CancelPayment:input_type -> meridian.v1.CancelPaymentRequest
+	19,  // 20: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	20,  // 21: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	21,  // 22: meridian.v1.Ledger.ListAccounts:input_type -> meridian.v1.ListAccountsRequest
+	22,  // 23: meridian.v1.Ledger.GetBooks:input_type -> meridian.v1.GetBooksRequest
+	23,  // 24: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	23,  // 25: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	24,  // 26: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	24,  // 27: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	25,  // 28: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	26,  // 29: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	26,  // 30: meridian.v1.Ledger.GetBankSettlement:input_type -> meridian.v1.GetSettlementRequest
+	27,  // 31: meridian.v1.Ledger.CloseDay:input_type -> meridian.v1.CloseDayRequest
+	28,  // 32: meridian.v1.Ledger.ListDays:input_type -> meridian.v1.ListDaysRequest
+	29,  // 33: meridian.v1.Ledger.GetReceipt:input_type -> meridian.v1.GetReceiptRequest
+	30,  // 34: meridian.v1.Ledger.GetCheckpoint:input_type -> meridian.v1.GetCheckpointRequest
+	31,  // 35: meridian.v1.Ledger.GetReceiptKeys:input_type -> meridian.v1.GetReceiptKeysRequest
+	32,  // 36: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	33,  // 37: meridian.v1.Ledger.OpenAccounts:input_type -> meridian.v1.OpenAccountsRequest
+	34,  // 38: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	34,  // 39: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	35,  // 40: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	35,  // 41: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	36,  // 42: meridian.v1.Ledger.CloseAccount:input_type -> meridian.v1.CloseAccountRequest
+	37,  // 43: meridian.v1.Ledger.RenameAccount:input_type -> meridian.v1.RenameAccountRequest
+	38,  // 44: meridian.v1.Ledger.LimitAccount:input_type -> meridian.v1.LimitAccountRequest
+	39,  // 45: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	40,  // 46: meridian.v1.Ledger.IssueTokens:input_type -> meridian.v1.IssueTokensRequest
+	41,  // 47: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	42,  // 48: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	43,  // 49: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	44,  // 50: meridian.v1.Ledger.SetFourEyes:input_type -> meridian.v1.SetFourEyesRequest
+	45,  // 51: meridian.v1.Ledger.ListApprovals:input_type -> meridian.v1.ListApprovalsRequest
+	46,  // 52: meridian.v1.Ledger.Approve:input_type -> meridian.v1.DecisionRequest
+	46,  // 53: meridian.v1.Ledger.Decline:input_type -> meridian.v1.DecisionRequest
+	47,  // 54: meridian.v1.Ledger.GetAuditTrail:input_type -> meridian.v1.AuditTrailRequest
+	48,  // 55: meridian.v1.Ledger.RecordUpkeep:input_type -> meridian.v1.RecordUpkeepRequest
+	49,  // 56: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	50,  // 57: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	51,  // 58: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	52,  // 59: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	52,  // 60: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	53,  // 61: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	54,  // 62: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	55,  // 63: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	56,  // 64: meridian.v1.Ledger.SetCredit:input_type -> meridian.v1.SetCreditRequest
+	57,  // 65: meridian.v1.Ledger.GetCredit:input_type -> meridian.v1.GetCreditRequest
+	58,  // 66: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	59,  // 67: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	60,  // 68: meridian.v1.Ledger.GetRoster:input_type -> meridian.v1.GetRosterRequest
+	61,  // 69: meridian.v1.Ledger.AddOutpost:input_type -> meridian.v1.AddOutpostRequest
+	62,  // 70: meridian.v1.Ledger.MoveOutpost:input_type -> meridian.v1.MoveOutpostRequest
+	63,  // 71: meridian.v1.Ledger.RetireOutpost:input_type -> meridian.v1.RetireOutpostRequest
+	64,  // 72: meridian.v1.Ledger.ExcuseOutpost:input_type -> meridian.v1.ExcuseOutpostRequest
+	65,  // 73: meridian.v1.Ledger.RotateKeys:input_type -> meridian.v1.RotateKeysRequest
+	66,  // 74: meridian.v1.Ledger.SetReplicas:input_type -> meridian.v1.SetReplicasRequest
+	67,  // 75: meridian.v1.Ledger.TakeOver:input_type -> meridian.v1.TakeOverRequest
+	68,  // 76: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	69,  // 77: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	70,  // 78: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	71,  // 79: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	70,  // 80: meridian.v1.Ledger.PayDated:output_type -> meridian.v1.Answer
+	71,  // 81: meridian.v1.Ledger.PayDatedBatch:output_type -> meridian.v1.PayBatchResponse
+	72,  // 82: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	73,  // 83: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	74,  // 84: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	75,  // 85: meridian.v1.Ledger.FindReference:output_type -> meridian.v1.FoundReferences
+	70,  // 86: meridian.v1.Ledger.PlaceHold:output_type -> meridian.v1.Answer
+	70,  // 87: meridian.v1.Ledger.CaptureHold:output_type -> meridian.v1.Answer
+	70,  // 88: meridian.v1.Ledger.ReleaseHold:output_type -> meridian.v1.Answer
+	76,  // 89: meridian.v1.Ledger.ListHolds:output_type -> meridian.v1.HoldList
+	70,  // 90: meridian.v1.Ledger.Refund:output_type -> meridian.v1.Answer
+	70,  // 91: meridian.v1.Ledger.ReturnPayment:output_type -> meridian.v1.Answer
+	77,  // 92: meridian.v1.Ledger.SubmitMessage:output_type -> meridian.v1.MessageReport
+	70,  // 93: meridian.v1.Ledger.RequestPayment:output_type -> meridian.v1.Answer
+	70,  // 94: meridian.v1.Ledger.PayRequest:output_type -> meridian.v1.Answer
+	70,  // 95: meridian.v1.Ledger.DeclineRequest:output_type -> meridian.v1.Answer
+	78,  // 96: meridian.v1.Ledger.ListRequests:output_type -> meridian.v1.RequestList
+	79,  // 97: meridian.v1.Ledger.CancelPayment:output_type -> meridian.v1.CancelPaymentResponse
+	80,  // 98: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	81,  // 99: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	82,  // 100: meridian.v1.Ledger.ListAccounts:output_type -> meridian.v1.AccountList
+	83,  // 101: meridian.v1.Ledger.GetBooks:output_type -> meridian.v1.Books
+	84,  // 102: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	84,  // 103: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	85,  // 104: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	85,  // 105: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	86,  // 106: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	87,  // 107: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	88,  // 108: meridian.v1.Ledger.GetBankSettlement:output_type -> meridian.v1.BankSettlement
+	89,  // 109: meridian.v1.Ledger.CloseDay:output_type -> meridian.v1.Day
+	90,  // 110: meridian.v1.Ledger.ListDays:output_type -> meridian.v1.DayList
+	91,  // 111: meridian.v1.Ledger.GetReceipt:output_type -> meridian.v1.SignedReceipt
+	92,  // 112: meridian.v1.Ledger.GetCheckpoint:output_type -> meridian.v1.SignedCheckpoint
+	93,  // 113: meridian.v1.Ledger.GetReceiptKeys:output_type -> meridian.v1.ReceiptKeys
+	70,  // 114: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	94,  // 115: meridian.v1.Ledger.OpenAccounts:output_type -> meridian.v1.OpenAccountsResponse
+	70,  // 116: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	70,  // 117: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	70,  // 118: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	70,  // 119: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	70,  // 120: meridian.v1.Ledger.CloseAccount:output_type -> meridian.v1.Answer
+	70,  // 121: meridian.v1.Ledger.RenameAccount:output_type -> meridian.v1.Answer
+	70,  // 122: meridian.v1.Ledger.LimitAccount:output_type -> meridian.v1.Answer
+	95,  // 123: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	96,  // 124: meridian.v1.Ledger.IssueTokens:output_type -> meridian.v1.IssueTokensResponse
+	97,  // 125: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	98,  // 126: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	99,  // 127: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	100, // 128: meridian.v1.Ledger.SetFourEyes:output_type -> meridian.v1.FourEyes
+	101, // 129: meridian.v1.Ledger.ListApprovals:output_type -> meridian.v1.ApprovalList
+	98,  // 130: meridian.v1.Ledger.Approve:output_type -> meridian.v1.Done
+	98,  // 131: meridian.v1.Ledger.Decline:output_type -> meridian.v1.Done
+	102, // 132: meridian.v1.Ledger.GetAuditTrail:output_type -> meridian.v1.AuditTrail
+	98,  // 133: meridian.v1.Ledger.RecordUpkeep:output_type -> meridian.v1.Done
+	103, // 134: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	104, // 135: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	98,  // 136: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	105, // 137: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	105, // 138: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	98,  // 139: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	106, // 140: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	98,  // 141: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	107, // 142: meridian.v1.Ledger.SetCredit:output_type -> meridian.v1.Credit
+	107, // 143: meridian.v1.Ledger.GetCredit:output_type -> meridian.v1.Credit
+	108, // 144: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	98,  // 145: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	109, // 146: meridian.v1.Ledger.GetRoster:output_type -> meridian.v1.Roster
+	109, // 147: meridian.v1.Ledger.AddOutpost:output_type -> meridian.v1.Roster
+	109, // 148: meridian.v1.Ledger.MoveOutpost:output_type -> meridian.v1.Roster
+	109, // 149: meridian.v1.Ledger.RetireOutpost:output_type -> meridian.v1.Roster
+	109, // 150: meridian.v1.Ledger.ExcuseOutpost:output_type -> meridian.v1.Roster
+	110, // 151: meridian.v1.Ledger.RotateKeys:output_type -> meridian.v1.Keys
+	98,  // 152: meridian.v1.Ledger.SetReplicas:output_type -> meridian.v1.Done
+	98,  // 153: meridian.v1.Ledger.TakeOver:output_type -> meridian.v1.Done
+	111, // 154: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	112, // 155: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	78,  // [78:156] is the sub-list for method output_type
+	0,   // [0:78] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

@@ -39,6 +39,7 @@ type Entry struct {
 	// Nor do an "assign", which gives accounts to a bank, and a "day_close".
 	// A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
 	// A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor.
+	// In a "request", `from` asks `to` for money, and in a "decline", `from` refuses. Neither has an amount_minor.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	From        string `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
 	To          string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
@@ -67,6 +68,10 @@ type Entry struct {
 	RefundOf string `protobuf:"bytes,40,opt,name=refund_of,json=refundOf,proto3" json:"refund_of,omitempty"`
 	// Set beside refund_of if a bank or an operator has returned that payment: an ISO 20022 code, such as "AC06".
 	ReturnReason string `protobuf:"bytes,60,opt,name=return_reason,json=returnReason,proto3" json:"return_reason,omitempty"`
+	// What a "request" asks for. It has expires_at too.
+	RequestedMinor *int64 `protobuf:"varint,61,opt,name=requested_minor,json=requestedMinor,proto3,oneof" json:"requested_minor,omitempty"`
+	// The request to pay that this payment pays, or that this "decline" refuses.
+	Request string `protobuf:"bytes,62,opt,name=request,proto3" json:"request,omitempty"`
 	// The hold that this payment captures, or that this "void" ends.
 	Hold string `protobuf:"bytes,41,opt,name=hold,proto3" json:"hold,omitempty"`
 	// What a hold reserves, and until when. The entry that ends the hold repeats both.
@@ -249,6 +254,20 @@ func (x *Entry) GetRefundOf() string {
 func (x *Entry) GetReturnReason() string {
 	if x != nil {
 		return x.ReturnReason
+	}
+	return ""
+}
+
+func (x *Entry) GetRequestedMinor() int64 {
+	if x != nil && x.RequestedMinor != nil {
+		return *x.RequestedMinor
+	}
+	return 0
+}
+
+func (x *Entry) GetRequest() string {
+	if x != nil {
+		return x.Request
 	}
 	return ""
 }
@@ -691,6 +710,9 @@ type GetPaymentResponse struct {
 	EndedBy   string `protobuf:"bytes,41,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
 	// For a payment, at its payee's home: how much of it has been refunded.
 	RefundedMinor *int64 `protobuf:"varint,42,opt,name=refunded_minor,json=refundedMinor,proto3,oneof" json:"refunded_minor,omitempty"`
+	// For a request to pay, at the homes of its accounts: "open", "paid", "declined", "expired", or "void" if an account is closed. ended_by then has any answer.
+	// The payee's home gives "unconfirmed" if the request's time has passed, and an answer may still be on its way.
+	RequestState  string `protobuf:"bytes,60,opt,name=request_state,json=requestState,proto3" json:"request_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +850,13 @@ func (x *GetPaymentResponse) GetRefundedMinor() int64 {
 		return *x.RefundedMinor
 	}
 	return 0
+}
+
+func (x *GetPaymentResponse) GetRequestState() string {
+	if x != nil {
+		return x.RequestState
+	}
+	return ""
 }
 
 type LookUpKeysRequest struct {
@@ -2563,7 +2592,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/days.proto\x1a\x1ameridian/v1/payments.proto\"\xeb\a\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16meridian/v1/days.proto\x1a\x1ameridian/v1/payments.proto\"\xc7\b\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -2588,14 +2617,16 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"unreleased\x12=\n" +
 	"\fspendable_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\vspendableBy\x12\x1b\n" +
 	"\trefund_of\x18( \x01(\tR\brefundOf\x12#\n" +
-	"\rreturn_reason\x18< \x01(\tR\freturnReason\x12\x12\n" +
+	"\rreturn_reason\x18< \x01(\tR\freturnReason\x12,\n" +
+	"\x0frequested_minor\x18= \x01(\x03H\x00R\x0erequestedMinor\x88\x01\x01\x12\x18\n" +
+	"\arequest\x18> \x01(\tR\arequest\x12\x12\n" +
 	"\x04hold\x18) \x01(\tR\x04hold\x12\"\n" +
 	"\n" +
-	"held_minor\x18* \x01(\x03H\x00R\theldMinor\x88\x01\x01\x129\n" +
+	"held_minor\x18* \x01(\x03H\x01R\theldMinor\x88\x01\x01\x129\n" +
 	"\n" +
 	"expires_at\x18+ \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12'\n" +
-	"\rper_day_minor\x18, \x01(\x03H\x01R\vperDayMinor\x88\x01\x01\x12(\n" +
-	"\rbalance_minor\x18\x1e \x01(\x03H\x02R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
+	"\rper_day_minor\x18, \x01(\x03H\x02R\vperDayMinor\x88\x01\x01\x12(\n" +
+	"\rbalance_minor\x18\x1e \x01(\x03H\x03R\fbalanceMinor\x88\x01\x01\x12\x10\n" +
 	"\x03key\x18\x1f \x01(\tR\x03key\x12\x18\n" +
 	"\adetails\x182 \x01(\tR\adetails\x12\x12\n" +
 	"\x04uetr\x183 \x01(\tR\x04uetr\x12!\n" +
@@ -2603,7 +2634,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"endToEndId\x12\x1e\n" +
 	"\n" +
 	"remittance\x185 \x01(\tR\n" +
-	"remittanceB\r\n" +
+	"remittanceB\x12\n" +
+	"\x10_requested_minorB\r\n" +
 	"\v_held_minorB\x10\n" +
 	"\x0e_per_day_minorB\x10\n" +
 	"\x0e_balance_minor\"\x9c\x01\n" +
@@ -2631,7 +2663,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
-	"unreleased\"\xab\x05\n" +
+	"unreleased\"\xd0\x05\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2648,7 +2680,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
 	"hold_state\x18( \x01(\tR\tholdState\x12\x19\n" +
 	"\bended_by\x18) \x01(\tR\aendedBy\x12*\n" +
-	"\x0erefunded_minor\x18* \x01(\x03H\x00R\rrefundedMinor\x88\x01\x01B\x11\n" +
+	"\x0erefunded_minor\x18* \x01(\x03H\x00R\rrefundedMinor\x88\x01\x01\x12#\n" +
+	"\rrequest_state\x18< \x01(\tR\frequestStateB\x11\n" +
 	"\x0f_refunded_minor\"\xf6\x02\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x12H\n" +

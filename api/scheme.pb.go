@@ -9,6 +9,7 @@ package api
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -227,6 +228,341 @@ func (x *MessageReport) GetTransactions() []*MessageReport_Transaction {
 	return nil
 }
 
+// PaymentRequest asks an account at any outpost to pay an account at this one.
+type PaymentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the payee's keys.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The account that asks, and the one that is asked.
+	Payee       string `protobuf:"bytes,2,opt,name=payee,proto3" json:"payee,omitempty"`
+	Payer       string `protobuf:"bytes,3,opt,name=payer,proto3" json:"payer,omitempty"`
+	AmountMinor int64  `protobuf:"varint,4,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
+	// Thirty days by default, and five years at most.
+	ExpiresAfter *durationpb.Duration `protobuf:"bytes,5,opt,name=expires_after,json=expiresAfter,proto3" json:"expires_after,omitempty"`
+	Memo         string               `protobuf:"bytes,6,opt,name=memo,proto3" json:"memo,omitempty"`
+	// If set, the request is refused unless the payer's account has this name.
+	PayerName      string `protobuf:"bytes,7,opt,name=payer_name,json=payerName,proto3" json:"payer_name,omitempty"`
+	AllowDuplicate bool   `protobuf:"varint,8,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
+	// As in a Payment. They go to the payer's home, and the payment gets them too.
+	Uetr          string `protobuf:"bytes,9,opt,name=uetr,proto3" json:"uetr,omitempty"`
+	EndToEndId    string `protobuf:"bytes,10,opt,name=end_to_end_id,json=endToEndId,proto3" json:"end_to_end_id,omitempty"`
+	Remittance    string `protobuf:"bytes,11,opt,name=remittance,proto3" json:"remittance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentRequest) Reset() {
+	*x = PaymentRequest{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentRequest) ProtoMessage() {}
+
+func (x *PaymentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentRequest.ProtoReflect.Descriptor instead.
+func (*PaymentRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PaymentRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetPayee() string {
+	if x != nil {
+		return x.Payee
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetAmountMinor() int64 {
+	if x != nil {
+		return x.AmountMinor
+	}
+	return 0
+}
+
+func (x *PaymentRequest) GetExpiresAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresAfter
+	}
+	return nil
+}
+
+func (x *PaymentRequest) GetMemo() string {
+	if x != nil {
+		return x.Memo
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetPayerName() string {
+	if x != nil {
+		return x.PayerName
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetAllowDuplicate() bool {
+	if x != nil {
+		return x.AllowDuplicate
+	}
+	return false
+}
+
+func (x *PaymentRequest) GetUetr() string {
+	if x != nil {
+		return x.Uetr
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetEndToEndId() string {
+	if x != nil {
+		return x.EndToEndId
+	}
+	return ""
+}
+
+func (x *PaymentRequest) GetRemittance() string {
+	if x != nil {
+		return x.Remittance
+	}
+	return ""
+}
+
+// RequestAnswer pays or declines a request to pay.
+type RequestAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the payer's keys.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The request's id.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A payment has the request's memo by default.
+	Memo           string `protobuf:"bytes,3,opt,name=memo,proto3" json:"memo,omitempty"`
+	AllowDuplicate bool   `protobuf:"varint,4,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RequestAnswer) Reset() {
+	*x = RequestAnswer{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestAnswer) ProtoMessage() {}
+
+func (x *RequestAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestAnswer.ProtoReflect.Descriptor instead.
+func (*RequestAnswer) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RequestAnswer) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RequestAnswer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RequestAnswer) GetMemo() string {
+	if x != nil {
+		return x.Memo
+	}
+	return ""
+}
+
+func (x *RequestAnswer) GetAllowDuplicate() bool {
+	if x != nil {
+		return x.AllowDuplicate
+	}
+	return false
+}
+
+type ListRequestsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Also list those that are no longer open.
+	All bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	// 50 by default, and at most 1,000.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The last page's next_page.
+	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequestsRequest) Reset() {
+	*x = ListRequestsRequest{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequestsRequest) ProtoMessage() {}
+
+func (x *ListRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequestsRequest.ProtoReflect.Descriptor instead.
+func (*ListRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListRequestsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListRequestsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ListRequestsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRequestsRequest) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+type RequestList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first to expire comes first.
+	Requests []*RequestList_Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Empty on the last page. An earlier page can be short, or have no requests.
+	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestList) Reset() {
+	*x = RequestList{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestList) ProtoMessage() {}
+
+func (x *RequestList) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestList.ProtoReflect.Descriptor instead.
+func (*RequestList) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RequestList) GetRequests() []*RequestList_Request {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *RequestList) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
+func (x *RequestList) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
+	}
+	return 0
+}
+
 type MessageReport_Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "ACSC" if it is paid, "RJCT" if not, and "PDNG" if that is not known yet.
@@ -240,7 +576,7 @@ type MessageReport_Transaction struct {
 
 func (x *MessageReport_Transaction) Reset() {
 	*x = MessageReport_Transaction{}
-	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	mi := &file_meridian_v1_scheme_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +588,7 @@ func (x *MessageReport_Transaction) String() string {
 func (*MessageReport_Transaction) ProtoMessage() {}
 
 func (x *MessageReport_Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_scheme_proto_msgTypes[3]
+	mi := &file_meridian_v1_scheme_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,11 +625,82 @@ func (x *MessageReport_Transaction) GetAnswer() *Answer {
 	return nil
 }
 
+type RequestList_Request struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its `from` is the account that asks, and its `to` the one that is to pay.
+	Entry *Entry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// As in a GetPaymentResponse.
+	RequestState string `protobuf:"bytes,2,opt,name=request_state,json=requestState,proto3" json:"request_state,omitempty"`
+	EndedBy      string `protobuf:"bytes,3,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
+	// The name of the account that asks.
+	PayeeName     string `protobuf:"bytes,4,opt,name=payee_name,json=payeeName,proto3" json:"payee_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestList_Request) Reset() {
+	*x = RequestList_Request{}
+	mi := &file_meridian_v1_scheme_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestList_Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestList_Request) ProtoMessage() {}
+
+func (x *RequestList_Request) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_scheme_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestList_Request.ProtoReflect.Descriptor instead.
+func (*RequestList_Request) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_scheme_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *RequestList_Request) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *RequestList_Request) GetRequestState() string {
+	if x != nil {
+		return x.RequestState
+	}
+	return ""
+}
+
+func (x *RequestList_Request) GetEndedBy() string {
+	if x != nil {
+		return x.EndedBy
+	}
+	return ""
+}
+
+func (x *RequestList_Request) GetPayeeName() string {
+	if x != nil {
+		return x.PayeeName
+	}
+	return ""
+}
+
 var File_meridian_v1_scheme_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_scheme_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/scheme.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/payments.proto\"\xc6\x01\n" +
+	"\x18meridian/v1/scheme.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\"\xc6\x01\n" +
 	"\x14ReturnPaymentRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -312,7 +719,44 @@ const file_meridian_v1_scheme_proto_rawDesc = "" +
 	"\vTransaction\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12+\n" +
-	"\x06answer\x18\x03 \x01(\v2\x13.meridian.v1.AnswerR\x06answerB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x06answer\x18\x03 \x01(\v2\x13.meridian.v1.AnswerR\x06answer\"\xe4\x02\n" +
+	"\x0ePaymentRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05payee\x18\x02 \x01(\tR\x05payee\x12\x14\n" +
+	"\x05payer\x18\x03 \x01(\tR\x05payer\x12!\n" +
+	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12>\n" +
+	"\rexpires_after\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\x12\x12\n" +
+	"\x04memo\x18\x06 \x01(\tR\x04memo\x12\x1d\n" +
+	"\n" +
+	"payer_name\x18\a \x01(\tR\tpayerName\x12'\n" +
+	"\x0fallow_duplicate\x18\b \x01(\bR\x0eallowDuplicate\x12\x12\n" +
+	"\x04uetr\x18\t \x01(\tR\x04uetr\x12!\n" +
+	"\rend_to_end_id\x18\n" +
+	" \x01(\tR\n" +
+	"endToEndId\x12\x1e\n" +
+	"\n" +
+	"remittance\x18\v \x01(\tR\n" +
+	"remittance\"n\n" +
+	"\rRequestAnswer\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04memo\x18\x03 \x01(\tR\x04memo\x12'\n" +
+	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"k\n" +
+	"\x13ListRequestsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\"\xa4\x02\n" +
+	"\vRequestList\x12<\n" +
+	"\brequests\x18\x01 \x03(\v2 .meridian.v1.RequestList.RequestR\brequests\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x1a\x92\x01\n" +
+	"\aRequest\x12(\n" +
+	"\x05entry\x18\x01 \x01(\v2\x12.meridian.v1.EntryR\x05entry\x12#\n" +
+	"\rrequest_state\x18\x02 \x01(\tR\frequestState\x12\x19\n" +
+	"\bended_by\x18\x03 \x01(\tR\aendedBy\x12\x1d\n" +
+	"\n" +
+	"payee_name\x18\x04 \x01(\tR\tpayeeNameB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_scheme_proto_rawDescOnce sync.Once
@@ -326,22 +770,32 @@ func file_meridian_v1_scheme_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_scheme_proto_rawDescData
 }
 
-var file_meridian_v1_scheme_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_meridian_v1_scheme_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_meridian_v1_scheme_proto_goTypes = []any{
 	(*ReturnPaymentRequest)(nil),      // 0: meridian.v1.ReturnPaymentRequest
 	(*SubmitMessageRequest)(nil),      // 1: meridian.v1.SubmitMessageRequest
 	(*MessageReport)(nil),             // 2: meridian.v1.MessageReport
-	(*MessageReport_Transaction)(nil), // 3: meridian.v1.MessageReport.Transaction
-	(*Answer)(nil),                    // 4: meridian.v1.Answer
+	(*PaymentRequest)(nil),            // 3: meridian.v1.PaymentRequest
+	(*RequestAnswer)(nil),             // 4: meridian.v1.RequestAnswer
+	(*ListRequestsRequest)(nil),       // 5: meridian.v1.ListRequestsRequest
+	(*RequestList)(nil),               // 6: meridian.v1.RequestList
+	(*MessageReport_Transaction)(nil), // 7: meridian.v1.MessageReport.Transaction
+	(*RequestList_Request)(nil),       // 8: meridian.v1.RequestList.Request
+	(*durationpb.Duration)(nil),       // 9: google.protobuf.Duration
+	(*Answer)(nil),                    // 10: meridian.v1.Answer
+	(*Entry)(nil),                     // 11: meridian.v1.Entry
 }
 var file_meridian_v1_scheme_proto_depIdxs = []int32{
-	3, // 0: meridian.v1.MessageReport.transactions:type_name -> meridian.v1.MessageReport.Transaction
-	4, // 1: meridian.v1.MessageReport.Transaction.answer:type_name -> meridian.v1.Answer
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7,  // 0: meridian.v1.MessageReport.transactions:type_name -> meridian.v1.MessageReport.Transaction
+	9,  // 1: meridian.v1.PaymentRequest.expires_after:type_name -> google.protobuf.Duration
+	8,  // 2: meridian.v1.RequestList.requests:type_name -> meridian.v1.RequestList.Request
+	10, // 3: meridian.v1.MessageReport.Transaction.answer:type_name -> meridian.v1.Answer
+	11, // 4: meridian.v1.RequestList.Request.entry:type_name -> meridian.v1.Entry
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_scheme_proto_init() }
@@ -350,6 +804,7 @@ func file_meridian_v1_scheme_proto_init() {
 		return
 	}
 	file_meridian_v1_payments_proto_init()
+	file_meridian_v1_reads_proto_init()
 	file_meridian_v1_scheme_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -357,7 +812,7 @@ func file_meridian_v1_scheme_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_scheme_proto_rawDesc), len(file_meridian_v1_scheme_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,14 @@ const (
 	LedgerReturnPaymentProcedure = "/meridian.v1.Ledger/ReturnPayment"
 	// LedgerSubmitMessageProcedure is the procedure name of the Ledger's SubmitMessage RPC.
 	LedgerSubmitMessageProcedure = "/meridian.v1.Ledger/SubmitMessage"
+	// LedgerRequestPaymentProcedure is the procedure name of the Ledger's RequestPayment RPC.
+	LedgerRequestPaymentProcedure = "/meridian.v1.Ledger/RequestPayment"
+	// LedgerPayRequestProcedure is the procedure name of the Ledger's PayRequest RPC.
+	LedgerPayRequestProcedure = "/meridian.v1.Ledger/PayRequest"
+	// LedgerDeclineRequestProcedure is the procedure name of the Ledger's DeclineRequest RPC.
+	LedgerDeclineRequestProcedure = "/meridian.v1.Ledger/DeclineRequest"
+	// LedgerListRequestsProcedure is the procedure name of the Ledger's ListRequests RPC.
+	LedgerListRequestsProcedure = "/meridian.v1.Ledger/ListRequests"
 	// LedgerCancelPaymentProcedure is the procedure name of the Ledger's CancelPayment RPC.
 	LedgerCancelPaymentProcedure = "/meridian.v1.Ledger/CancelPayment"
 	// LedgerGetBalanceProcedure is the procedure name of the Ledger's GetBalance RPC.
@@ -283,6 +291,35 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SubmitMessage"),
 			Procedure:  LedgerSubmitMessageProcedure,
+		}
+	})
+	ledgerRequestPaymentSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("RequestPayment"),
+			Procedure:  LedgerRequestPaymentProcedure,
+		}
+	})
+	ledgerPayRequestSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PayRequest"),
+			Procedure:  LedgerPayRequestProcedure,
+		}
+	})
+	ledgerDeclineRequestSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("DeclineRequest"),
+			Procedure:  LedgerDeclineRequestProcedure,
+		}
+	})
+	ledgerListRequestsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListRequests"),
+			Procedure:        LedgerListRequestsProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	ledgerCancelPaymentSpec = sync.OnceValue(func() connect.Spec {
@@ -757,6 +794,14 @@ type LedgerClient interface {
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	// SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat.
 	SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error)
+	// RequestPayment asks another account for money, and moves none. Call it at the payee's home. The answer's id names the request.
+	RequestPayment(context.Context, *api.PaymentRequest) (*api.Answer, error)
+	// PayRequest pays a request in full, once. Call it at the payer's home.
+	PayRequest(context.Context, *api.RequestAnswer) (*api.Answer, error)
+	// DeclineRequest says that a request will not be paid. Call it at the payer's home.
+	DeclineRequest(context.Context, *api.RequestAnswer) (*api.Answer, error)
+	// ListRequests gives a page of the open requests to pay from and to an account. Call it at the account's home.
+	ListRequests(context.Context, *api.ListRequestsRequest) (*api.RequestList, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -962,6 +1007,14 @@ type LedgerHandler interface {
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	// SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat.
 	SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error)
+	// RequestPayment asks another account for money, and moves none. Call it at the payee's home. The answer's id names the request.
+	RequestPayment(context.Context, *api.PaymentRequest) (*api.Answer, error)
+	// PayRequest pays a request in full, once. Call it at the payer's home.
+	PayRequest(context.Context, *api.RequestAnswer) (*api.Answer, error)
+	// DeclineRequest says that a request will not be paid. Call it at the payer's home.
+	DeclineRequest(context.Context, *api.RequestAnswer) (*api.Answer, error)
+	// ListRequests gives a page of the open requests to pay from and to an account. Call it at the account's home.
+	ListRequests(context.Context, *api.ListRequestsRequest) (*api.RequestList, error)
 	// CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat.
 	CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error)
 	// GetBalance gives an account's balance, now or in the final past.
@@ -1105,6 +1158,10 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerRefundSpec(), Handler: adapter.refund},
 		connect.Method{Spec: ledgerReturnPaymentSpec(), Handler: adapter.returnPayment},
 		connect.Method{Spec: ledgerSubmitMessageSpec(), Handler: adapter.submitMessage},
+		connect.Method{Spec: ledgerRequestPaymentSpec(), Handler: adapter.requestPayment},
+		connect.Method{Spec: ledgerPayRequestSpec(), Handler: adapter.payRequest},
+		connect.Method{Spec: ledgerDeclineRequestSpec(), Handler: adapter.declineRequest},
+		connect.Method{Spec: ledgerListRequestsSpec(), Handler: adapter.listRequests},
 		connect.Method{Spec: ledgerCancelPaymentSpec(), Handler: adapter.cancelPayment},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
@@ -1258,6 +1315,22 @@ func (UnimplementedLedgerHandler) ReturnPayment(context.Context, *api.ReturnPaym
 
 func (UnimplementedLedgerHandler) SubmitMessage(context.Context, *api.SubmitMessageRequest) (*api.MessageReport, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SubmitMessage is not implemented")
+}
+
+func (UnimplementedLedgerHandler) RequestPayment(context.Context, *api.PaymentRequest) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RequestPayment is not implemented")
+}
+
+func (UnimplementedLedgerHandler) PayRequest(context.Context, *api.RequestAnswer) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PayRequest is not implemented")
+}
+
+func (UnimplementedLedgerHandler) DeclineRequest(context.Context, *api.RequestAnswer) (*api.Answer, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.DeclineRequest is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListRequests(context.Context, *api.ListRequestsRequest) (*api.RequestList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ListRequests is not implemented")
 }
 
 func (UnimplementedLedgerHandler) CancelPayment(context.Context, *api.CancelPaymentRequest) (*api.CancelPaymentResponse, error) {
@@ -1615,6 +1688,38 @@ func (c *ledgerClient) ReturnPayment(ctx context.Context, req *api.ReturnPayment
 func (c *ledgerClient) SubmitMessage(ctx context.Context, req *api.SubmitMessageRequest) (*api.MessageReport, error) {
 	var res api.MessageReport
 	if err := c.client.CallUnary(ctx, ledgerSubmitMessageSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) RequestPayment(ctx context.Context, req *api.PaymentRequest) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerRequestPaymentSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) PayRequest(ctx context.Context, req *api.RequestAnswer) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerPayRequestSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) DeclineRequest(ctx context.Context, req *api.RequestAnswer) (*api.Answer, error) {
+	var res api.Answer
+	if err := c.client.CallUnary(ctx, ledgerDeclineRequestSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListRequests(ctx context.Context, req *api.ListRequestsRequest) (*api.RequestList, error) {
+	var res api.RequestList
+	if err := c.client.CallUnary(ctx, ledgerListRequestsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2268,6 +2373,54 @@ func (h ledgerHandler) submitMessage(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.SubmitMessage(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) requestPayment(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.PaymentRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RequestPayment(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) payRequest(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RequestAnswer
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PayRequest(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) declineRequest(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.RequestAnswer
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.DeclineRequest(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listRequests(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ListRequestsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListRequests(ctx, &req)
 	if err != nil {
 		return err
 	}

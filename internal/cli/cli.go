@@ -46,6 +46,7 @@ type commands struct {
 	Receipt   receiptCommand   `cmd:"" group:"money" help:"Get a signed receipt for a payment, or check one."`
 	Hold      holdCommand      `cmd:"" group:"money" help:"Reserve money, and then pay or free it."`
 	Refund    refundCommand    `cmd:"" group:"money" help:"Pay back some or all of a payment."`
+	Request   requestCommand   `cmd:"" group:"money" help:"Ask for money, and pay or decline such requests."`
 	Return    returnCommand    `cmd:"" group:"money" help:"Send a credit back to its payer, as the payee's bank."`
 	Message   messageCommand   `cmd:"" group:"money" help:"Send a pacs.008 or a pacs.004, and print its pacs.002."`
 	Balance   balanceCommand   `cmd:"" group:"money" help:"Show an account's balance, now or in the past."`

@@ -55,6 +55,10 @@ For a sheet it prints tokens, file and key. That file is CSV with account, id, e
 	"return":       "the fields of 'pay', with refund_of and return_reason.",
 	"receipt keys": "file, keys[] and silent[].",
 	"message":      "status and transactions[], each with status, code, id and reason, in place of the XML.",
+	"request list": "requests[], each with request_state, and count.",
+
+	"request send, request pay, request decline": "the fields of 'pay', with requested_minor and expires_at, or with the request that was answered.",
+
 	"hold list":    "holds[] and count.",
 	"balance":      "final_minor, pending_in_minor and pending_out_minor. The account's home adds available_minor, held_minor, dated_in_minor, cleared_ahead_minor and frozen. --as-of adds period_final.",
 	"account list": "accounts[], count and total_minor.",

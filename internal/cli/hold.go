@@ -14,17 +14,19 @@ import (
 	"meridian.example/meridian/internal/sheet/export"
 )
 
-// terms is what an entry says of a hold or a refund.
+// terms is what an entry says of a hold, a refund or a request to pay.
 type terms struct {
 	RefundOf  string    `json:"refund_of,omitempty"`
 	Returned  string    `json:"return_reason,omitempty"`
 	Hold      string    `json:"hold,omitempty"`
 	Held      int64     `json:"held_minor,string,omitempty"`
+	Request   string    `json:"request,omitempty"`
+	Requested int64     `json:"requested_minor,string,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 func termsOf(e *api.Entry) terms {
-	return terms{e.GetRefundOf(), e.GetReturnReason(), e.GetHold(), e.GetHeldMinor(), optionalTime(e.GetExpiresAt())}
+	return terms{e.GetRefundOf(), e.GetReturnReason(), e.GetHold(), e.GetHeldMinor(), e.GetRequest(), e.GetRequestedMinor(), optionalTime(e.GetExpiresAt())}
 }
 
 // complete fills in an accepted request's receipt from its entry, since the outpost worked some of that out. The receipt is good without it.

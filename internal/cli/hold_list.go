@@ -23,7 +23,8 @@ Example:
 	meridian hold list mars:7`
 }
 
-type openHold struct {
+// listedEntry is a hold or a request to pay.
+type listedEntry struct {
 	ID   string `json:"id"`
 	From string `json:"from"`
 	To   string `json:"to"`
@@ -32,9 +33,13 @@ type openHold struct {
 	export.Details
 }
 
+func listed(e *api.Entry) listedEntry {
+	return listedEntry{e.Id, e.From, e.To, e.Memo, termsOf(e), export.DetailsOf(e)}
+}
+
 type holdList struct {
-	Holds []openHold `json:"holds"`
-	Count int        `json:"count"`
+	Holds []listedEntry `json:"holds"`
+	Count int           `json:"count"`
 }
 
 func (c *holdListCommand) Run(ctx context.Context, env *Env) error {
@@ -42,14 +47,14 @@ func (c *holdListCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	holds, request := []openHold{}, &api.ListHoldsRequest{Account: c.Account, Limit: 1000}
+	holds, request := []listedEntry{}, &api.ListHoldsRequest{Account: c.Account, Limit: 1000}
 	for more := true; more; more = request.Page != "" {
 		page, err := home.ListHolds(ctx, request)
 		if err != nil {
 			return err
 		}
 		for _, e := range page.Holds {
-			holds = append(holds, openHold{e.Id, e.From, e.To, e.Memo, termsOf(e), export.DetailsOf(e)})
+			holds = append(holds, listed(e))
 		}
 		request.Page = page.NextPage
 	}

@@ -74,6 +74,8 @@ type paymentReport struct {
 	HoldState string `json:"hold_state,omitempty"`
 	EndedBy   string `json:"ended_by,omitempty"`
 	Refunded  int64  `json:"refunded_minor,string,omitempty"`
+	// RequestState is known at the homes of a request to pay's accounts.
+	RequestState string `json:"request_state,omitempty"`
 
 	speed float64
 }
@@ -105,7 +107,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		ReleaseAt: optionalTime(e.GetReleaseAt()), Unreleased: e.GetUnreleased(),
-		terms: termsOf(e), Details: export.DetailsOf(e), HoldState: p.HoldState, EndedBy: p.EndedBy, Refunded: p.GetRefundedMinor(),
+		terms: termsOf(e), Details: export.DetailsOf(e), HoldState: p.HoldState, EndedBy: p.EndedBy, Refunded: p.GetRefundedMinor(), RequestState: p.RequestState,
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee, SpendableBy: optionalTime(e.GetSpendableBy()),
@@ -189,12 +191,18 @@ func (r *paymentReport) writeTerms(rows io.Writer) {
 		fmt.Fprintf(rows, "Return of\t%s, for the reason %s\n", r.RefundOf, r.Returned)
 	case r.RefundOf != "":
 		fmt.Fprintf(rows, "Refund of\t%s\n", r.RefundOf)
+	case r.Request != "":
+		fmt.Fprintf(rows, "Answers\tthe request %s\n", r.Request)
+	case r.Requested != 0:
+		fmt.Fprintf(rows, "Asks for\t%s, until %s\n", words.Amount(r.Requested), words.Time(r.ExpiresAt))
 	case r.Hold != "":
 		fmt.Fprintf(rows, "Ends hold\t%s\n", r.Hold)
 	case r.Held != 0:
 		fmt.Fprintf(rows, "Held\t%s until %s\n", words.Amount(r.Held), words.Time(r.ExpiresAt))
 	}
 	switch {
+	case r.RequestState != "":
+		fmt.Fprintf(rows, "Request\t%s\n", strings.TrimSuffix(r.RequestState+", as "+r.EndedBy, ", as "))
 	case r.EndedBy != "":
 		fmt.Fprintf(rows, "Hold\t%s, as %s\n", r.HoldState, r.EndedBy)
 	case r.HoldState != "":

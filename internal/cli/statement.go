@@ -429,6 +429,10 @@ func aside(e *api.Entry) string {
 		return "(return of " + e.RefundOf + ", " + e.ReturnReason + ") "
 	case e.RefundOf != "":
 		return "(refund of " + e.RefundOf + ") "
+	case e.Request != "":
+		return "(answers request " + e.Request + ") "
+	case e.RequestedMinor != nil:
+		return fmt.Sprintf("(%s asks %s for %s) ", e.From, e.To, words.Amount(*e.RequestedMinor))
 	case e.Hold != "":
 		return "(ends hold " + e.Hold + ") "
 	case e.HeldMinor != nil:

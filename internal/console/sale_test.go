@@ -75,6 +75,38 @@ func TestARefundOrCaptureThatIsSentAgainFromAnotherPageIsMadeOnce(t *testing.T) 
 	}
 }
 
+func TestATenantPaysOneRequestAndDeclinesAnother(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	c := rig.Must(l.Client(0))(t)
+	defer c.Close()
+	ask := func(key string, amount int64) string {
+		return rig.Must(c.RequestPayment(t.Context(), &api.PaymentRequest{Key: key, Payee: "earth-1:99", Payer: "earth-1:1", AmountMinor: amount, Remittance: "<b>" + key}))(t).Id
+	}
+	rent, extra := ask("rent", 850_00), ask("cleaning", 20_00)
+	tenant := signIn(t, l, "earth-1:1")
+	tenant.await("#requests", "asks you for 850.00")
+	tenant.await("#requests", "<b>rent")
+
+	// The first answer is lost, and the second press pays nothing more.
+	tenant.intercept(`if (name === "PayRequest" && !window.lost) { window.lost = true; await send(); throw new TypeError(); }`)
+	tenant.click(`#requests button[data-do=PayRequest][data-on^="` + rent + ` "]`)
+	tenant.submit(".sale form")
+	tenant.await(".sale", "It is not known to be done.")
+	tenant.submit(".sale form")
+	tenant.endAction("Paid.")
+	tenant.click(`#requests button[data-do=DeclineRequest][data-on^="` + extra + ` "]`)
+	tenant.submit(".sale form")
+	tenant.endAction("Declined.")
+	tenant.until(`document.querySelector("#requests").hidden`)
+	tenant.await("#balance", "150.00")
+
+	landlord := signIn(t, l, "earth-1:99")
+	landlord.await(".statement", "Request declined by earth-1:1")
+	landlord.click(`button[data-id="` + rent + `"]`)
+	landlord.await(".statement", "paid, as")
+}
+
 func TestAShopCapturesAHoldAndRefundsSomeOfIt(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
 	c := rig.Must(l.Client(0))(t)

@@ -81,6 +81,13 @@ func doAnything(o *Outpost, chance *rand.Rand) {
 	}
 }
 
+func askForMoney(o *Outpost) {
+	sender, payer := Account(o.Self, 1), Account(o.Self, 2)
+	o.Request(ledger.Request{Kind: entry.Ask, From: sender, To: Account((o.Self+1)%3, 2), Amount: 1, Release: ledger.ReleaseAfter(Day)})
+	id := o.Request(ledger.Request{Kind: entry.Ask, From: sender, To: payer, Amount: 1, Release: ledger.ReleaseAfter(Day)}).ID(o.Self)
+	o.Request(ledger.Request{Kind: entry.Decline, From: payer, To: sender, Of: &id})
+}
+
 func keepBooks(o *Outpost) {
 	o.Charter("1-2")
 	Must(o.T, o.Control(ledger.Control{CloseDay: &ledger.DayClose{Day: 1}}))
@@ -172,7 +179,7 @@ func TestStateDoesNotDependOnHowStreamsWereCut(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			chance := rand.New(rand.NewPCG(seed, 64))
-			all := eventfulNetwork(t, chance, keepBooks)
+			all := eventfulNetwork(t, chance, keepBooks, askForMoney)
 			kinds := map[entry.Kind]bool{}
 			for _, row := range all[Earth].Rows(ledger.Period{}) {
 				kinds[row.Kind] = true

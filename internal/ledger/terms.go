@@ -2,10 +2,13 @@ package ledger
 
 import "meridian.example/meridian/internal/ledger/intake"
 
-// followTerms takes in other outposts' holds, and their changes to accounts and to the roster. It needs the lock.
+// followTerms takes in other outposts' holds and requests to pay, and their changes to accounts and to the roster. It needs the lock.
 func (l *Ledger) followTerms(in *intake.Result) {
 	for id, more := range in.Reserved.All() {
 		l.own.Holds.Reserve(id, *more)
+	}
+	for i := range in.Requests {
+		l.own.Holds.Hear(&in.Requests[i])
 	}
 	for _, e := range in.Events {
 		l.Roster.Note(e)

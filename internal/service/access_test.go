@@ -64,7 +64,7 @@ func reasonOf(err error) string {
 }
 
 // everyCall says which tokens may make each call, apart from upkeep tokens and banks', and gives a request for it.
-func everyCall(held, sale *api.Answer) map[protoreflect.Name]struct{ allowed, body string } {
+func everyCall(held, sale, asked *api.Answer) map[protoreflect.Name]struct{ allowed, body string } {
 	const (
 		operators = "operator"
 		auditors  = "auditor operator"
@@ -85,6 +85,10 @@ func everyCall(held, sale *api.Answer) map[protoreflect.Name]struct{ allowed, bo
 		"Refund":            {payers, `{"key":"KEY","id":"` + sale.Id + `"}`},
 		"ReturnPayment":     {operators, `{"key":"KEY","reason":"AC06","id":"` + sale.Id + `"}`},
 		"SubmitMessage":     {"gateway operator", `{"document":"` + base64.StdEncoding.EncodeToString(transfers(1, "earth-1:3")) + `"}`},
+		"RequestPayment":    {payers, `{"key":"KEY","payee":"earth-1:1","payer":"earth-1:2","amount_minor":1}`},
+		"PayRequest":        {payers, `{"key":"KEY","id":"` + asked.Id + `"}`},
+		"DeclineRequest":    {payers, `{"key":"KEY","id":"` + asked.Id + `"}`},
+		"ListRequests":      {readers, account},
 		"CancelPayment":     {payers, `{"key":"KEY","payer":"earth-1:1"}`},
 		"CloseAccount":      {operators, `{"key":"KEY","account":"earth-1:4","forward_to":"earth-1:2"}`},
 		"RenameAccount":     {operators, `{"key":"KEY","account":"earth-1:1","name":"Ada"}`},
@@ -164,6 +168,8 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 	// The token "other" is that of the hold's payee, who may end it, and of the sale's payer, who may not refund it.
 	held := rig.Must(operator.PlaceHold(rig.Context(t), &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
 	sale := rig.Must(operator.Pay(rig.Context(t), &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
+	// It is too large to be paid, and so changes no balance.
+	asked := rig.Must(operator.RequestPayment(rig.Context(t), &api.PaymentRequest{Key: "ask", Payee: "earth-1:3", Payer: "earth-1:1", AmountMinor: 1 << 40}))(t)
 	revoked := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
 	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: revoked.Token.Id}))(t)
 	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
@@ -184,7 +190,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		{"upkeep", rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleUpkeep}))(t).Secret, api.ReasonForbidden},
 		{"operator", n.Mint(token.Claims{Role: token.Operator}), api.ReasonForbidden},
 	}
-	calls := everyCall(held, sale)
+	calls := everyCall(held, sale, asked)
 	// These are sent empty, since they would change the network under the other calls.
 	onceAllowed := map[protoreflect.Name]string{"AddOutpost": api.ReasonMalformed, "MoveOutpost": api.ReasonMalformed, "RetireOutpost": api.ReasonMalformed, "ExcuseOutpost": api.ReasonMalformed}
 	// This outpost has no vault and hears no other. TestWhoGetsAReceipt has the rest.

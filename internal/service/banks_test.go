@@ -95,7 +95,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 		"key": `"first"`, "amount_minor": "5", "role": `"holder"`, "within": `"3600s"`, "release_after": `"3600s"`, "since": `{"position":1}`,
 		"forward_to": `"earth-1:40000"`, "RenameAccountRequest.name": `"Mine"`, "per_day_minor": "5",
 		"id": quoted(paid.Id), "payment": "{}", "payments": "{}", "keys": "{}", "like": "{}",
-		"ReturnPaymentRequest.reason": `"AC06"`, "document": quoted(base64.StdEncoding.EncodeToString(transfers(1, account))),
+		"ReturnPaymentRequest.reason": `"AC06"`, "payee": quoted(account), "document": quoted(base64.StdEncoding.EncodeToString(transfers(1, account))),
 		"OpenAccountsRequest.accounts": "{}", "FindPaymentsRequest.outpost": `"earth-1"`, "FindReferenceRequest.text": `"inv-1"`, "FindReferenceRequest.since": "", "GetCheckpointRequest.wait": `"0s"`,
 		"RevokeTokenRequest.id": quoted(holder.Token.Id), "ListTokensRequest.id": quoted(holder.Token.Id),
 		"AuditTrailRequest.since": "", "IssueTokenRequest.accounts": "", "CancelConjunctionRequest.id": "", "GetPaymentRequest.id": "", "PayBatchRequest.key": "", "PayDatedBatchRequest.key": "",

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/replica/outlook"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -31,6 +32,7 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 	var found ledger.Found
 	var later *ledger.Sequels
+	var outcome query.Outcome
 	var leaving bool
 	visible, topic := false, watch.Anything // a refusal changes no account
 	err = s.await(ctx, wait, &topic, func() (done bool, err error) {
@@ -44,6 +46,9 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 			}
 			if found.Row = rows[0]; err == nil {
 				later, err = l.KnownSequels(&found.Row)
+			}
+			if err == nil {
+				outcome, err = l.OutcomeOf(&found.Row)
 			}
 			return found, err
 		})
@@ -72,6 +77,7 @@ func (s *queries) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 		return &api.GetPaymentResponse{Outcome: api.OutcomeRefused, Reason: found.Refusal.String(), Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition)}, nil
 	}
 	out := s.describe(found)
+	out.RequestState, out.EndedBy = s.outcome(outcome)
 	s.addSequels(&found.Row, later, out)
 	return out, nil
 }

@@ -94,9 +94,10 @@ func TestEveryChangeIsGuardedAndRecorded(t *testing.T) {
 	o := newOffice(t, n)
 	held := rig.Must(o.admin.PlaceHold(ctx, &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
 	sale := rig.Must(o.admin.Pay(ctx, &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
+	asked := rig.Must(o.admin.RequestPayment(ctx, &api.PaymentRequest{Key: "ask", Payee: "earth-1:3", Payer: "earth-1:1", AmountMinor: 1}))(t)
 	earlier := rig.Must(o.admin.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleOperator}))(t).Secret
 	o.setRule(true)
-	calls, c := everyCall(held, sale), grpcClient(t, n.Address(0, 1))
+	calls, c := everyCall(held, sale, asked), grpcClient(t, n.Address(0, 1))
 	bodies := map[string]string{"RetireOutpost": `{"forward_to":"earth-2:1"}`, "ExcuseOutpost": `{"outpost":"earth-2"}`}
 	methods := api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {

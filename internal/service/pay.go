@@ -223,5 +223,5 @@ func (s *payments) submitOne(ctx context.Context, procedure string, in proto.Mes
 
 // pays reports whether any token that may pay can make requests of a kind. The others are staff's, and each is logged.
 func pays(kind entry.Kind) bool {
-	return kind == entry.Payment || kind == entry.Hold || kind == entry.Void || !kind.Valid() && kind != request.Return
+	return kind == entry.Payment || kind == entry.Hold || kind == entry.Void || kind == entry.Ask || kind == entry.Decline || !kind.Valid() && kind != request.Return
 }

@@ -23,7 +23,7 @@ type namedEntry struct {
 // named finds that entry, if the caller may see it. An entry never changes, so every retry gets the same fields from it.
 func (s *payments) named(ctx context.Context, id string) (e namedEntry, _ error) {
 	if id == "" {
-		return e, malformed("give the id of the hold or the payment")
+		return e, malformed("give the id of the hold, the payment or the request to pay")
 	}
 	find, err := s.finder(ctx, &api.GetPaymentRequest{Id: id})
 	if err != nil {
@@ -45,9 +45,9 @@ func (s *payments) named(ctx context.Context, id string) (e namedEntry, _ error)
 	return e, err
 }
 
-// refunded finds the payment that a refund names. If a restore has ended that id and kept the refund,
-// the refund's own entry gives the payment's fields, so that a retry still gets the first answer.
-func (s *payments) refunded(ctx context.Context, text, key string) (namedEntry, error) {
+// namedAgain finds the payment that a refund or a return names, or the request to pay that an answer does. If a restore has
+// ended that id and kept the later entry, that one gives the fields, so that a retry still gets the first answer.
+func (s *payments) namedAgain(ctx context.Context, text, key string, kind entry.Kind) (namedEntry, error) {
 	paid, ended := s.named(ctx, text)
 	if problem, ok := errors.AsType[*rpc.Problem](ended); !ok || problem.Reason != api.ReasonLost && problem.Reason != api.ReasonRemade {
 		return paid, ended
@@ -56,12 +56,12 @@ func (s *payments) refunded(ctx context.Context, text, key string) (namedEntry, 
 	if err != nil {
 		return paid, err
 	}
-	refund, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Row, error) { return l.RefundByKey(id, key) })
+	refund, err := scan(ctx, s.reading, func(l *ledger.Queries) (ledger.Row, error) { return l.SequelByKey(id, key) })
 	if errors.Is(err, ledger.ErrNotFound) || err == nil && !callerOf(ctx).Reads(refund.From) {
 		return paid, ended
 	}
 	paid.Outpost, paid.Number, paid.Incarnation = id.Stream, id.Number, id.Incarnation
-	paid.Entry = entry.Entry{Kind: entry.Payment, From: refund.To, To: refund.From, Memo: refund.Memo}
+	paid.Entry = entry.Entry{Kind: kind, From: refund.To, To: refund.From, Memo: refund.Memo, Extras: entry.Extra{Sum: refund.Amount}.Pack()}
 	return paid, err
 }
 

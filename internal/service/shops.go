@@ -120,7 +120,7 @@ type payback interface {
 
 // payingBack finds a payment on whose payee the caller is allowed an act, and begins the request to pay it back.
 func (s *payments) payingBack(ctx context.Context, in payback, act token.Act) (paid namedEntry, r ledger.Request, err error) {
-	switch paid, err = s.refunded(ctx, in.GetId(), in.GetKey()); {
+	switch paid, err = s.namedAgain(ctx, in.GetId(), in.GetKey(), entry.Payment); {
 	case err != nil:
 	case paid.Kind != entry.Payment:
 		err = rpc.Problemf(request.NotRefundable.String(), "%s is an entry of the kind %q, and only a payment or a hold's capture can be paid back", in.GetId(), paid.Kind)
@@ -133,7 +133,7 @@ func (s *payments) payingBack(ctx context.Context, in payback, act token.Act) (p
 	}, err
 }
 
-// describeTerms adds what an entry says of a hold, a refund or a limit.
+// describeTerms adds what an entry says of a hold, a refund, a request to pay or a limit.
 func (s *wording) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 	if row.Extras.None() && row.Kind != entry.Limit {
 		return out
@@ -145,6 +145,10 @@ func (s *wording) describeTerms(row *ledger.Row, out *api.Entry) *api.Entry {
 		if out.HeldMinor, out.ExpiresAt = new(int64(x.Sum)), stamp(x.Until); row.Kind != entry.Hold {
 			out.Hold = s.net().FormatID(x.Other)
 		}
+	case row.Kind == entry.Ask:
+		out.RequestedMinor, out.ExpiresAt = new(int64(x.Sum)), stamp(x.Until)
+	case row.RequestOf() != entry.ID{}:
+		out.Request = s.net().FormatID(x.Other)
 	case row.RefundOf() != entry.ID{}:
 		out.RefundOf, out.ReturnReason = s.net().FormatID(x.Other), row.ReturnReason().String()
 	}

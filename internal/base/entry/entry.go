@@ -92,9 +92,11 @@ const (
 	Roster                 // an outpost joins or leaves; Memo is a Motion
 	Assign                 // some of the outpost's accounts are a bank's from here on; Memo is an Assignment
 	DayClose               // a day's close books a stream up to some entry; Memo is a Booking
+	Ask                    // From asks To to pay it the Sum, before its time
+	Decline                // From won't pay the request that it names, which is To's
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit", "roster", "assign", "day_close"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice", "hold", "void", "close", "rename", "limit", "roster", "assign", "day_close", "request", "decline"}
 
 // The memos of a Choice.
 const (

@@ -19,7 +19,7 @@ type Extra struct {
 	Other ID
 	// Last and Final are set in a Release, and make up its Reach with the time above. A return has its reason in Last.
 	Last, Final Stamp
-	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold expires.
+	// Sum is an amount that the entry is about and doesn't move, and Until is when a hold or a request to pay expires.
 	Sum   Amount
 	Until Time
 	// OfBank says that the account's bank has made a Freeze, a Limit or a Close, and may undo it. It marks its returns too.

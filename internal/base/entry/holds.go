@@ -2,7 +2,7 @@ package entry
 
 // A hold moves no money, so its Amount is 0 and its Sum is what it reserves. It ends with a Void, or with a capture:
 // a Payment that names the hold. Both repeat the hold's Sum and Until, so that their effect needs no look-up (R24).
-// A Payment that names another entry and has no Sum is a refund.
+// A Payment that names another entry and has neither is a refund.
 
 // NoLimit is the memo of a Limit that lifts the limit. ExpiryMemo is that of the Void which ends a hold at its time.
 const (
@@ -44,7 +44,7 @@ func (e *Entry) EndedHold() ID {
 
 // RefundOf is the payment that e pays back, or the zero ID.
 func (e *Entry) RefundOf() ID {
-	if e.Kind != Payment || !e.Extras.hasShared() || e.Reserves() != 0 {
+	if e.Kind != Payment || !e.Extras.hasShared() || e.Extras.Flags()&FlagTerms != 0 {
 		return ID{}
 	}
 	return e.Extras.Fields().Other

@@ -20,6 +20,8 @@ export function title(entry, account, named) {
   const own = entry.from === account, other = own ? ["for ", named(entry.to)] : ["from ", named(entry.from)];
   if (entry.kind === "hold") return [`Hold of ${amount(entry.held_minor)} `, other];
   if (entry.kind === "void") return [`Hold of ${amount(entry.held_minor)} `, other, " ended unpaid"];
+  if (entry.kind === "request") return [`Request for ${amount(entry.requested_minor)} `, own ? ["to ", named(entry.to)] : other];
+  if (entry.kind === "decline") return own ? ["Declined a request from ", named(entry.to)] : ["Request declined by ", named(entry.from)];
   if (entry.kind === "close") return own ? ["Account closed into ", named(entry.to)] : [named(entry.from), " closed into this account"];
   if (entry.kind === "limit") return entry.per_day_minor ? `Daily limit set to ${amount(entry.per_day_minor)}` : "Daily limit";
   if (entry.return_reason) return own ? ["Returned to ", named(entry.to)] : ["Returned by the bank of ", named(entry.from)];
@@ -94,6 +96,8 @@ export function whyUnspendable({ forward_to, forward_lost, frozen }) {
   return frozen && "It can't be spent while the account is frozen.";
 }
 
+const REQUEST_STATES = { void: "void, since an account is closed", unconfirmed: "past its time, though an answer may be on its way" };
+
 const MISSING = { pending: "on their way", lost: "lost", elsewhere: "kept at the payer's and the payee's outposts" };
 
 // forPayee lists what an entry's payer wrote, for a line of a list. Each text is set apart, so that none can pass for the page's own words.
@@ -115,9 +119,11 @@ export function details(found, status, named, balance) {
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],
-      ["Amount", money(entry.kind === "hold" ? entry.held_minor : entry.amount_minor)],
+      ["Amount", entry.kind !== "decline" && money(entry.kind === "hold" ? entry.held_minor : entry.requested_minor ?? entry.amount_minor)],
+      ["The request is", found.request_state && [REQUEST_STATES[found.request_state] ?? found.request_state, found.ended_by && [", as ", named(found.ended_by)]]],
+      ["Answers the request", named(entry.request)],
       ["The hold is", entry.kind === "hold" && [found.hold_state || "not known to have ended", found.ended_by && [", as ", named(found.ended_by)]]],
-      ["Expires", entry.kind === "hold" && !found.ended_by && `${moment(entry.expires_at)} UTC`],
+      ["Expires", ["hold", "request"].includes(entry.kind) && !found.ended_by && `${moment(entry.expires_at)} UTC`],
       ["Ends the hold", named(entry.hold)],
       [entry.return_reason ? "Return of" : "Refund of", named(entry.refund_of)],
       ["The bank's reason", entry.return_reason],

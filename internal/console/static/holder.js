@@ -6,6 +6,7 @@ import { FOR_YOU, forPayee, isClosed, link, money, orLater, progress, title, whe
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
+import { readRequests, requestsCard } from "./requests.js";
 import { offer } from "./sale.js";
 import { date, instant, list } from "./words.js";
 
@@ -142,24 +143,28 @@ export function holderPage(session) {
 
   const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus), offer: (found, balance) => offer({ session, reminders: form, changed }, found, balance) };
   const account = new Account(session, name, byId("statement"), style, () => readNow());
-  let arrivals = { entries: [] }, holds = { holds: [], more: false }, shownIncoming = SHOWN_INCOMING;
+  let arrivals = { entries: [] }, holds = { holds: [], more: false }, requests = { requests: [], more: false }, shownIncoming = SHOWN_INCOMING;
   const showMore = () => {
     shownIncoming = Math.min(shownIncoming + MORE_INCOMING, MOST_INCOMING);
     readNow();
   };
   const changed = () => {
     holds = { holds: [], more: false }; // a release leaves the payee's balance as it was
+    requests = { requests: [], more: false };
     readNow();
   };
   const read = async () => {
     const balance = await account.update(), incoming = await readIncoming(session, balance, shownIncoming);
     if (outdated(arrivals, balance)) arrivals = await readArrivals(session, balance);
     if (outdated(holds, balance)) holds = await readHolds(session, balance);
+    if (outdated(requests, balance)) requests = await readRequests(session, balance);
     if (session.ended.aborted) return;
     byId("holder").classList.toggle("closed", isClosed(balance));
     refresh(byId("balance"), balanceCard(balance, incoming));
     refresh(byId("incoming"), incomingCard(balance, incoming, session.lastStatus, shownIncoming < MOST_INCOMING && showMore));
     refresh(byId("holds"), holdsCard(holds, name));
+    refresh(byId("requests"), requestsCard(requests, name, (request) => style.offer(request, balance)));
+    byId("requests").hidden = !requests.requests.length;
     refresh(byId("arrivals"), arrivalsCard(arrivals));
   };
   const report = warnIfOld(byId("account-problem"), byId("holder"), "old", "These figures may be out of date.", "Your account can't be shown.");

@@ -1,9 +1,9 @@
-// What a holder can do about one entry: capture or release a hold, or refund a payment.
+// What a holder can do about one entry: capture or release a hold, refund a payment, or pay or decline a request.
 // Each is asked in a dialog, since new entries move the statement's rows while one types.
 
 import { anyway, send } from "./attempt.js";
 import { html, note, show } from "./dom.js";
-import { isClosed } from "./entry.js";
+import { forPayee, isClosed } from "./entry.js";
 import { explain } from "./problems.js";
 import { confirmation, counted, listed } from "./repeats.js";
 import { amount, homeOf, parseAmount, plainAmount } from "./words.js";
@@ -13,15 +13,17 @@ import { amount, homeOf, parseAmount, plainAmount } from "./words.js";
  * @typedef {{session: import("./session.js").Session, reminders: import("./pay.js").PayForm, changed: () => void}} Desk
  */
 
-// endHold gives a verdict like those of attempt.js. A hold ends once, so no question is needed.
+// end gives a verdict like those of attempt.js. A hold or a request ends once, so no question is needed.
 // Every page works out the same keys, and passes over those that were refused before.
-async function endHold(session, method, { id, from }, payment) {
-  const { amount_minor } = payment;
+async function end(session, method, { id, kind, outpost, from, to }, payment) {
+  const { amount_minor } = payment, isHold = kind === "hold";
+  // The outpost's index stands for its name, which could make the key too long.
+  const stem = isHold ? `hold${id.slice(outpost.length)}-${amount_minor ?? 0}` : `${method[0]}${session.outposts.indexOf(outpost)}${id.slice(outpost.length)}`;
   try {
     for (let n = 1; ; n++) {
-      const answer = await session.call(method, { id, amount_minor, key: `console-hold${id.slice(session.home.length)}-${amount_minor ?? 0}-${n}` });
+      const answer = await session.call(method, { id, amount_minor, key: `console-${stem}-${n}` });
       if (answer.outcome === "accepted") return { payment, stage: "paid", id: answer.id };
-      if (!answer.replayed) return { payment, stage: "refused", why: explain(answer, from) };
+      if (!answer.replayed) return { payment, stage: "refused", why: explain(answer, isHold ? from : to) };
     }
   } catch (failure) {
     return { payment, stage: "doubt", why: explain(failure) };
@@ -31,6 +33,8 @@ async function endHold(session, method, { id, from }, payment) {
 const CAPTURE = { method: "CaptureHold", verb: "Capture", past: "Captured" };
 const RELEASE = { method: "ReleaseHold", verb: "Release", past: "Released" };
 const REFUND = { method: "Refund", verb: "Refund", past: "Refunded" };
+const PAY = { method: "PayRequest", verb: "Pay", past: "Paid" };
+const DECLINE = { method: "DeclineRequest", verb: "Decline", past: "Declined" };
 
 const refundOf = ({ id, from, to, memo }) => ({ from: to, to: from, memo, refund_of: id });
 
@@ -82,7 +86,7 @@ function ask({ session, reminders, changed }, action, entry, most) {
   };
   const attempt = async (next) => {
     enter({ stage: "sending" });
-    enter(await (action === REFUND ? refund(next) : endHold(session, method, entry, next.payment)));
+    enter(await (action === REFUND ? refund(next) : end(session, method, entry, next.payment)));
     changed();
   };
   const submit = (event) => {
@@ -95,6 +99,7 @@ function ask({ session, reminders, changed }, action, entry, most) {
   };
   const dialog = html("dialog", { class: "card sale", "aria-label": verb, close: () => dialog.remove() },
     html("h2", {}, `${verb} ${id}`),
+    entry.kind === "request" && html("p", {}, `${entry.from} asks you for ${amount(entry.requested_minor)}.`, forPayee(entry).map((line) => html("div", {}, line))),
     html("form", { class: "row", autocomplete: "off", submit },
       input && html("label", {}, `Amount, up to ${amount(most)} `, input), go,
       html("button", { type: "button", class: "close", click: () => dialog.close() }, "Close")),
@@ -113,12 +118,13 @@ export function refundAgain(desk, { payment, key, others, shared }) {
 
 // offer gives the buttons that go with an answer of GetPayment, for the account that has this balance.
 /** @param {Desk} desk */
-export function offer(desk, { entry, state, hold_state, refunded_minor }, balance) {
+export function offer(desk, { entry, state = undefined, hold_state = undefined, request_state = undefined, refunded_minor = undefined }, balance) {
   const { session } = desk;
   const payee = entry.to === session.claims.sub;
   const button = (action, most) => html("button",
     { "data-do": action.method, "data-on": `${entry.id} ${most}`, click: () => ask(desk, action, entry, most) }, `${action.verb}…`);
   if (session.claims.ro) return undefined;
+  if (entry.kind === "request") return request_state === "open" && payee && html("p", {}, button(PAY), " ", button(DECLINE));
   // A payee at another outpost can't capture, so its customer does.
   if (hold_state === "open") return html("p", {}, (payee || homeOf(entry.to) !== session.home) && button(CAPTURE, entry.held_minor), " ", button(RELEASE));
   const left = BigInt(entry.amount_minor) - BigInt(refunded_minor ?? entry.amount_minor);

@@ -37,7 +37,7 @@ var (
 	// unpaid are the outcomes of the rows that are left out. A dry run's are not_sent.
 	unpaid = []string{api.OutcomeRefused, api.OutcomeInvalid, api.OutcomeUnavailable, api.OutcomeUnknown, "not_sent"}
 	// moneyless are the kinds that name two accounts and pay nothing.
-	moneyless = []string{entry.Hold.String(), entry.Void.String(), entry.Close.String()}
+	moneyless = []string{entry.Hold.String(), entry.Void.String(), entry.Close.String(), entry.Ask.String(), entry.Decline.String()}
 	// statusOutcomes has the outcomes that go with each status of a sheet's row.
 	statusOutcomes = map[string][]string{
 		"new": {api.OutcomeAccepted, "not_sent"}, "replayed": {api.OutcomeAccepted}, "refused": {api.OutcomeRefused}, "unsettled": {api.OutcomeUnknown},

@@ -174,9 +174,9 @@ func eachRequest(history io.Reader, stream entry.Outpost, first entry.Number, vi
 		extras, memo, _ := entry.Parts(record[:size])
 		size, record[kindAt] = memoBytesAt+copy(record[memoBytesAt:], memo), record[kindAt]&^entry.Extended
 		switch entry.Kind(record[kindAt]) {
-		case entry.Freeze, entry.Release, entry.Cover, entry.Void:
+		case entry.Freeze, entry.Release, entry.Cover, entry.Void, entry.Decline:
 			continue
-		case entry.Hold, entry.Limit:
+		case entry.Hold, entry.Limit, entry.Ask:
 			binary.LittleEndian.PutUint64(record[amountAt:], uint64(extras.Fields().Sum))
 		case entry.Open: // a repeat takes the next free number
 			clear(record[toAt:outpostAt])

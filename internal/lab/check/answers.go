@@ -42,13 +42,14 @@ const (
 	reasonNoFunds      = "insufficient_funds"
 	reasonKeyReused    = "key_reused"
 	reasonUnknownPayee = "unknown_payee"
-	// These two leave the key unused.
-	reasonClockInDoubt = "clock_in_doubt"
-	reasonPayeeInDoubt = "payee_in_doubt"
+	// These three leave the key unused.
+	reasonRequestInDoubt = "request_in_doubt"
+	reasonClockInDoubt   = "clock_in_doubt"
+	reasonPayeeInDoubt   = "payee_in_doubt"
 )
 
 func (a Answer) putOff() bool {
-	return a.Reason == reasonClockInDoubt || a.Reason == reasonPayeeInDoubt
+	return a.Reason == reasonClockInDoubt || a.Reason == reasonPayeeInDoubt || a.Reason == reasonRequestInDoubt
 }
 
 // Accepted reports whether the request became an entry.

@@ -142,6 +142,7 @@ func (t *accounts) code(c *coder) {
 }
 
 func (t *terms) code(c *coder) {
+	t.requests.code(c)
 	table(c, t.holds, compareIDs, func(id *entry.ID, h *openHold) {
 		c.id(id)
 		number(c, &h.from, &h.to)

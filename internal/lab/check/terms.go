@@ -9,10 +9,11 @@ import (
 
 // terms is what a replay knows of holds, refunds, and closed or limited accounts (R24, R25).
 type terms struct {
-	holds   map[entry.ID]openHold
-	held    map[entry.Account]entry.Amount
-	refunds map[entry.ID]refunded
-	managed map[entry.Account]*managedAccount
+	holds    map[entry.ID]openHold
+	held     map[entry.Account]entry.Amount
+	refunds  map[entry.ID]refunded
+	managed  map[entry.Account]*managedAccount
+	requests requests
 	// covers has the numbers of each incarnation's so far.
 	covers map[entry.ID][]entry.Number
 	// reopened is the date of each incarnation's first entry that ends a hold, or that a limit applies to.
@@ -21,7 +22,8 @@ type terms struct {
 
 func newTerms() terms {
 	return terms{
-		holds: map[entry.ID]openHold{}, held: map[entry.Account]entry.Amount{}, refunds: map[entry.ID]refunded{},
+		requests: newRequests(),
+		holds:    map[entry.ID]openHold{}, held: map[entry.Account]entry.Amount{}, refunds: map[entry.ID]refunded{},
 		managed: map[entry.Account]*managedAccount{}, covers: map[entry.ID][]entry.Number{}, reopened: map[entry.ID]entry.Time{},
 	}
 }
@@ -104,6 +106,10 @@ func (r *replay) followTerms(e *record) {
 		counted = e.accepted / day
 	}
 	switch {
+	case e.kind == entry.Ask:
+		r.noteRequest(e, id, x)
+	case e.answersRequest():
+		r.noteAnswer(e, x)
 	case e.kind >= entry.Close:
 		r.manage(e)
 	case e.kind == entry.Hold:
@@ -123,7 +129,7 @@ func (r *replay) followTerms(e *record) {
 			pays = 0
 		}
 	}
-	if e.kind < entry.Close && len(r.terms.managed) > 0 {
+	if (e.kind < entry.Close || e.kind == entry.Ask || e.kind == entry.Decline) && len(r.terms.managed) > 0 {
 		r.checkClosed(e, x)
 		r.checkLimit(e, pays)
 	}

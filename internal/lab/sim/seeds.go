@@ -47,7 +47,7 @@ type Variant struct {
 	Staff bool
 	// Shops has them place and end holds, refund, cancel keys, and close, rename and limit accounts.
 	Shops bool
-	// Scheme, beside Shops, has banks and operators freeze accounts and return their credits.
+	// Scheme, beside Shops, has banks and operators freeze accounts and return their credits, and holders send and answer requests to pay.
 	Scheme bool
 	// LongTexts has them send the longest memos and names.
 	LongTexts bool

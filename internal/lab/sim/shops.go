@@ -30,9 +30,9 @@ func fieldsOf(r *ledger.Request) check.Fields {
 		f.To = 0
 	case entry.Hold:
 		f.Held, f.Amount, f.Release = r.Amount, 0, 0
-	case entry.Limit:
-		f.Amount = 0
-	case request.Capture, request.Refund, request.Return:
+	case entry.Limit, entry.Ask:
+		f.Amount, f.Release = 0, 0
+	case request.Capture, request.Refund, request.Return, request.Honour:
 		f.Kind = entry.Payment
 	}
 	return f
@@ -43,7 +43,9 @@ func (w *World) noteSale(r *ledger.Request, id entry.ID) {
 	case !w.shopping:
 	case r.Kind == entry.Hold:
 		w.holds = append(w.holds, s)
-	case r.Kind == request.Capture, r.Kind == entry.Payment && r.To.Number() <= watchedAccounts:
+	case r.Kind == entry.Ask:
+		w.asks = append(w.asks, s)
+	case r.Kind == request.Capture, r.Kind == request.Honour, r.Kind == entry.Payment && r.To.Number() <= watchedAccounts:
 		w.sales = append(w.sales, s)
 	}
 }

@@ -67,8 +67,8 @@ func ownSource(home, to entry.Outpost) detaillog.Source {
 // checkOf stands for an entry in a record that leaves its home. It has only what stays the same if a restore makes the entry again.
 func checkOf(e *entry.Entry) uint16 {
 	sum := e.Amount
-	if e.Kind == entry.Hold {
-		sum = e.Reserves()
+	if e.Kind == entry.Hold || e.Kind == entry.Ask {
+		sum = e.Extras.Fields().Sum
 	}
 	const odd, otherOdd = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f
 	mixed := uint64(e.To)*odd + uint64(sum)*otherOdd

@@ -62,7 +62,7 @@ func (f Format) LastKind() entry.Kind {
 	case f < V7:
 		return entry.Roster
 	}
-	return entry.DayClose
+	return entry.Decline
 }
 
 // Blocks is the newest version of blocks that an outpost of this format knows.

@@ -34,8 +34,10 @@ func (k *Keeper) Book(n entry.Number, e *entry.Entry) {
 			}
 		}
 		k.expireAgain(x.Until)
+	case e.Kind == entry.Ask:
+		k.bookRequest(n, e)
 	case x.Other != entry.ID{}:
-		k.Dated.File(calendar.Record{List: sequels, Place: calendar.Place{At: sequelsOf(x.Other), Stamp: e.Stamp}, Stream: k.Home, Time: entry.Time(x.Other.Incarnation), Amount: e.Amount})
+		k.Dated.File(sequelRecord(sequels, e))
 	}
 }
 

@@ -17,6 +17,13 @@ const (
 	sequels
 	// byAccount lists the own holds by their payers, and by their payees at this outpost. See placeOf.
 	byAccount
+	// requests lists the requests to pay from or to this outpost's accounts, as byAccount does holds. A record has only its place and its stream.
+	requests
+	// answers is sequels for other outposts' answers to the own requests to pay.
+	answers
+	// byPair lists the own requests to pay by a hash of their accounts, and by when they stop counting against their sender.
+	// A record's Time holds the sender, its Account the payer, and its Amount the entry's number.
+	byPair
 )
 
 func sequelsOf(id entry.ID) int64 { return int64(id.Stream)<<56 | int64(id.Number) }
@@ -26,7 +33,7 @@ func sequelsIn(stream entry.Outpost, numbers entry.Range) calendar.Query {
 	return calendar.Query{List: sequels, After: calendar.Place{At: first}, UpTo: calendar.Place{At: last, Stamp: entry.AnyStamp}}
 }
 
-// Sequels sums up an outpost's entries that name one earlier entry: a hold's ending, or a payment's refunds.
+// Sequels sums up an outpost's entries that name one earlier entry: a hold's ending, a payment's refunds, or the answer to a request to pay.
 type Sequels struct {
 	// Last is the newest one's stamp, or 0 if there is none.
 	Last   entry.Stamp
@@ -42,25 +49,40 @@ type Records struct {
 }
 
 // SequelsOf finds those of a held entry.
-func (r Records) SequelsOf(id entry.ID) (found Sequels, _ error) {
+func (r Records) SequelsOf(id entry.ID) (found Sequels, err error) {
+	err = r.naming(sequels, id, func(record *calendar.Record, _ entry.ID) {
+		found = Sequels{max(found.Last, record.Stamp), found.Amount + record.Amount, found.Count + 1}
+	})
+	return found, err
+}
+
+// naming visits a list's records of the entries that name a held one. It gives the id that each knows it by.
+func (r Records) naming(list calendar.List, id entry.ID, visit func(*calendar.Record, entry.ID)) error {
 	for _, numbers := range []entry.Range{r.formerNumbers(id), {First: id.Number, Last: id.Number}} {
 		if numbers.First > numbers.Last {
 			continue
 		}
-		stream := sequelsOf(entry.ID{Stream: id.Stream})
-		for record, err := range r.Calendar.Scan(sequelsIn(id.Stream, numbers)) {
-			var same bool
-			if err == nil {
-				same, err = r.became(entry.ID{Stream: id.Stream, Number: entry.Number(record.At - stream), Incarnation: entry.Incarnation(record.Time)}, id)
-			}
+		stream, q := sequelsOf(entry.ID{Stream: id.Stream}), sequelsIn(id.Stream, numbers)
+		q.List = list
+		for record, err := range r.Calendar.Scan(q) {
 			if err != nil {
-				return found, err
+				return err
+			}
+			named := entry.ID{Stream: id.Stream, Number: entry.Number(record.At - stream), Incarnation: entry.Incarnation(record.Time)}
+			if same, err := r.became(named, id); err != nil {
+				return err
 			} else if same {
-				found = Sequels{max(found.Last, record.Stamp), found.Amount + record.Amount, found.Count + 1}
+				visit(record, named)
 			}
 		}
 	}
-	return found, nil
+	return nil
+}
+
+// sequelRecord stands for an entry that names another.
+func sequelRecord(list calendar.List, e *entry.Entry) calendar.Record {
+	other := e.Extras.Fields().Other
+	return calendar.Record{List: list, Place: calendar.Place{At: sequelsOf(other), Stamp: e.Stamp}, Stream: e.From.Home(), Time: entry.Time(other.Incarnation), Amount: e.Amount}
 }
 
 // formerNumbers gives the lower numbers that an entry can have had in a last disk's tail. As a rule there are none.

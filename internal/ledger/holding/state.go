@@ -1,9 +1,10 @@
-// Package holding decides the requests that name an earlier entry: it places and ends holds, and keeps refunds within their payments (R24).
+// Package holding decides the requests that name an earlier entry: it places and ends holds, keeps refunds and returns within
+// their payments (R24, R31), and has a request to pay answered once (R32).
 //
 // All its state follows from the streams, so a restore that keeps an entry keeps its effect, with or without its key. Memory has
 // one sum for each account that has had a hold. The calendar has the rest: when each own hold expires, and which own entries name another.
 //
-// The caller must hold the ledger's lock, Book every own entry that has extra fields, Reserve for the other streams' held entries, and call Rewind before it drops any.
+// The caller must hold the ledger's lock, Book every own entry that has extra fields, Reserve and Hear for the other streams' held entries, and call Rewind before it drops any.
 package holding
 
 import (

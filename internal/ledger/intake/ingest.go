@@ -35,6 +35,8 @@ type Result struct {
 	// Reserved sums by account what their holds have changed, and Changes has their entries that close or rename an account.
 	Reserved table.Table[entry.Amount]
 	Changes  []entry.Entry
+	// Requests are their requests to pay that ask this outpost's accounts, and their answers to those from here.
+	Requests []entry.Entry
 	// Events are their entries that change the roster.
 	Events []roster.Event
 	// Assignments are their entries that give accounts to banks.
@@ -88,6 +90,8 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 		for rest, n := run.Entries, run.First; (run.Manages || run.Flags&entry.FlagTerms != 0) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
 			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
 				*in.Reserved.At(h.From()) += more
+			} else if h.To().Home() == ig.Home && rest.FirstIsOfRequest() {
+				in.Requests = rest[:h.Size()].Unpack(in.Requests)
 			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)
 			} else if h.Kind() == entry.Assign {

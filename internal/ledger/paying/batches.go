@@ -260,7 +260,7 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	case o.Plain():
 		ba.decidePlain(a, o)
 	default:
-		if *a, err = ba.decideTerms(o, b.Bank.ID != 0); err != nil {
+		if *a, err = ba.decideTerms(o, b.Bank.ID != 0); err != nil || a.Outcome == request.Invalid {
 			return err
 		}
 	}

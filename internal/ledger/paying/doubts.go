@@ -31,16 +31,16 @@ func (ba *Applier) doubt(r *request.Logged) request.Reason {
 }
 
 // readsClock reports whether a clock that is behind would get a request wrong. A wait would end early, when the clock catches up.
-// Such a clock can't tell whether a captured hold has expired either.
+// Such a clock can't tell whether a captured hold or a request to pay has expired either.
 func (ba *Applier) readsClock(r *request.Logged) bool {
-	return (r.Release.IsWait() || r.Kind == request.Capture) && ba.Format.Get() >= formats.V6
+	return (r.Release.IsWait() || r.Kind == request.Capture || r.Kind == request.Honour) && ba.Format.Get() >= formats.V6
 }
 
 // awaitsPayee reports whether the closing under way decides if a request's payee exists. That closing may
 // drop an opening that is not final here, and may keep one that has yet to arrive.
 func (ba *Applier) awaitsPayee(r *request.Logged) bool {
 	switch r.Kind {
-	case entry.Payment, entry.Hold, entry.Close, request.Capture, request.Refund, request.Return:
+	case entry.Payment, entry.Hold, entry.Close, request.Capture, request.Refund, request.Return, entry.Ask, request.Honour:
 	default:
 		return false
 	}

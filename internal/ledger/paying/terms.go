@@ -42,6 +42,8 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	e, refusal, err := ba.draft(&r.Request)
 	if err != nil {
 		return request.Answer{}, err
+	} else if refusal == request.RequestInDoubt {
+		return request.Answer{Outcome: request.Invalid, Reason: refusal}, nil
 	}
 	if refusal == 0 && byBank {
 		refusal = ba.Own.Manager.AdmitForBank(&e)
@@ -49,7 +51,7 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	if refusal == 0 {
 		refusal = ba.Own.Manager.Refuse(&e, 0, ba.Stamps.Reading)
 	}
-	if refusal == 0 && (e.Kind == entry.Hold || e.Kind == entry.Close) {
+	if refusal == 0 && (e.Kind == entry.Hold || e.Kind == entry.Close || e.Kind == entry.Ask) {
 		refusal = ba.checkPayee(*r)
 	}
 	if refusal = cmp.Or(refusal, ba.Authorize(new(request.Backing(&e)))); refusal != 0 {
@@ -61,17 +63,17 @@ func (ba *Applier) decideTerms(r *request.Logged, byBank bool) (request.Answer, 
 	}
 	answer := request.Answer{Outcome: request.Accepted}
 	_, answer.Number = ba.Own.Append(&made, e.Extras)
-	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close; e.Kind == entry.Close {
+	if ba.scratch.operated = ba.scratch.operated || e.Kind >= entry.Close && e.Kind <= entry.Limit; e.Kind == entry.Close {
 		err = ba.Forward(e.From)
 	}
 	return answer, err
 }
 
 // checkDuplicate answers a request with a new key if it may repeat an entry that has lost its key. A hold ends once,
-// so no request that ends an open one can.
+// so no request that ends an open one can. The same goes for a request to pay.
 func (ba *Applier) checkDuplicate(bank entry.Bank, r *request.Request) (request.Answer, error) {
 	answer, err := ba.Keys.CheckDuplicateFor(bank, r)
-	if err != nil || answer.Outcome == 0 || r.Kind != entry.Void && r.Kind != request.Capture || ba.Format.Get() < formats.V6 {
+	if err != nil || answer.Outcome == 0 || r.Kind != entry.Void && r.Kind != request.Capture && !r.AnswersRequest() || ba.Format.Get() < formats.V6 {
 		return answer, err
 	}
 	if _, refusal, err := ba.draft(r); err != nil || refusal == 0 {
@@ -98,6 +100,10 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 	switch now := ba.Stamps.Reading; {
 	case r.Kind == entry.Hold:
 		e, refusal = holding.Place(r, now)
+	case r.Kind == entry.Ask:
+		return ba.draftRequest(r)
+	case r.AnswersRequest():
+		return ba.draftAnswer(r)
 	case r.Of == nil:
 		e = entry.Entry{Kind: r.Kind, From: r.From, To: r.To, Memo: r.Memo, Extras: entry.Extra{Sum: r.Amount}.Pack()}
 	default:

@@ -2,8 +2,6 @@ package query
 
 import (
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/storage/calendar"
 )
 
 // holdsPerPage is how many holds a page looks at, open or not. It keeps a page to about 0.1 s.
@@ -16,11 +14,9 @@ func (qs *Queries) OpenHolds(id entry.Account, cursor []byte, limit int) (Page, 
 	if err != nil {
 		return page, err
 	}
-	var done calendar.Place
-	if in := (wire.Reader{Rest: cursor}); len(cursor) > 0 {
-		if done = (calendar.Place{At: in.Int(), Stamp: entry.Stamp(in.Int())}); in.Close() != nil {
-			return page, ErrBadCursor
-		}
+	done, err := readPlace(cursor)
+	if err != nil {
+		return page, err
 	}
 	seen := 0
 	for hold, err := range records.Unexpired(id, at.reading, done) {
@@ -28,7 +24,7 @@ func (qs *Queries) OpenHolds(id entry.Account, cursor []byte, limit int) (Page, 
 			return page, err
 		}
 		if seen++; seen > holdsPerPage || len(page.Rows) == limit {
-			page.Next = wire.Int(wire.Int(nil, done.At), done.Stamp)
+			page.Next = appendPlace(done)
 			break
 		}
 		n := entry.Number(hold.Amount)

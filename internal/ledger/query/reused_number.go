@@ -5,13 +5,13 @@ import "meridian.example/meridian/internal/base/entry"
 // Another outpost's hold or closure can outlast its payee's opening, which a restore has lost. It pays nobody who has that
 // number next, so reads about the new account leave it out too. It stays in the history, and in reads about its payer.
 
-// NamesLostPayee reports whether a row is a hold, its release or a closure for an account whose number has been opened anew.
+// NamesLostPayee reports whether a row is a hold, its release, a closure, a request to pay or its decline for an account whose number has been opened anew.
 func (qs *Queries) NamesLostPayee(row *Row) bool {
 	return qs.namesLostPayee(new(qs.current()), row.Outpost, row.Number, &row.Entry)
 }
 
 func (qs *Queries) namesLostPayee(at *moment, s entry.Outpost, n entry.Number, e *entry.Entry) bool {
-	if e.Kind != entry.Hold && e.Kind != entry.Void && e.Kind != entry.Close || at.closings.Current(e.To.Home()) == 0 {
+	if e.Kind != entry.Hold && e.Kind != entry.Void && e.Kind != entry.Close && e.Kind != entry.Ask && e.Kind != entry.Decline || at.closings.Current(e.To.Home()) == 0 {
 		return false
 	}
 	if e.Kind == entry.Void {

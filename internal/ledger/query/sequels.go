@@ -88,14 +88,14 @@ func (m moment) records() holding.Records {
 	return holding.Records{Calendar: m.calendar, Held: m.view, Closings: m.closings}
 }
 
-// RefundByKey finds the refund that names an id under a key, even if a restore has ended that id.
-func (qs *Queries) RefundByKey(of entry.ID, key string) (Row, error) {
+// SequelByKey finds the refund, the return or the answer that names an id under a key, even if a restore has ended that id.
+func (qs *Queries) SequelByKey(of entry.ID, key string) (Row, error) {
 	sequels, err := qs.SequelsOf(of)
 	if err != nil || sequels.Last.Number == 0 {
 		return Row{}, cmp.Or(err, ErrNotFound)
 	}
 	found, err := qs.PaymentByKey(sequels.Last.From, key)
-	if err != nil || found.Row.RefundOf() != of {
+	if err != nil || found.Row.Extras.Fields().Other != of {
 		return Row{}, cmp.Or(err, ErrNotFound)
 	}
 	return found.Row, nil

@@ -13,7 +13,7 @@ var ErrDetailsNotUpgraded error = detailsNotUpgraded{}
 type detailsNotUpgraded struct{}
 
 func (detailsNotUpgraded) Error() string {
-	return "a UETR, an end-to-end id, remittance text and returns work only once every outpost has been upgraded, and this one has heard so"
+	return "a UETR, an end-to-end id, remittance text, returns and requests to pay work only once every outpost has been upgraded, and this one has heard so"
 }
 
 func (detailsNotUpgraded) Is(target error) bool { return errors.Is(target, ErrNotUpgraded) }

@@ -210,7 +210,7 @@ func (r *Request) AppendFields(dst []byte) []byte {
 	if r.PayeeName != "" {
 		tag |= nameFlag
 	}
-	if r.Release != 0 && (r.Kind == entry.Payment || r.Kind == entry.Hold) {
+	if r.Release != 0 && (r.Kind == entry.Payment || r.Kind == entry.Hold || r.Kind == entry.Ask) {
 		tag |= releaseFlag
 	}
 	dst = wire.Uint(append(dst, tag), r.From.Number())

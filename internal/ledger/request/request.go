@@ -39,7 +39,7 @@ type Request struct {
 	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
 	// Release makes a payment a dated one.
 	Release ReleaseTime
-	// Of is the hold that the request ends, or the payment that it refunds or returns.
+	// Of is the hold that the request ends, the payment that it pays back, or the request to pay that it answers.
 	Of *entry.ID
 	// Details may be set for a payment, a hold, a capture or a refund, once every outpost reads Format7. A capture that has none gets its hold's.
 	Details *entry.Details
@@ -149,6 +149,11 @@ var reasonNames = map[Reason]string{
 	TooManyRefunds:    "too_many_refunds",
 	FrozenByOperator:  "frozen_by_operator",
 	SetByOperator:     "set_by_operator",
+	UnknownRequest:    "unknown_request",
+	RequestAnswered:   "request_answered",
+	RequestExpired:    "request_expired",
+	TooManyRequests:   "too_many_requests",
+	RequestInDoubt:    "request_in_doubt",
 	KeyInDoubt:        "key_in_doubt",
 	ClockInDoubt:      "clock_in_doubt",
 	PayeeInDoubt:      "payee_in_doubt",

@@ -21,6 +21,24 @@ const (
 // stops it, and a freeze does only if it is an operator's and the sender is a bank.
 const Return entry.Kind = 27
 
+// Honour, from Format7 on, pays the request Of in full. From must be the account that was asked, and To the one that asked, as in an
+// entry.Decline. An entry.Ask has its sum as the Amount, and its expiry as the Release.
+const Honour entry.Kind = 26
+
+// The reasons that requests to pay bring. They are stored with keys too.
+const (
+	UnknownRequest Reason = 40 + iota
+	RequestAnswered
+	RequestExpired
+	TooManyRequests
+)
+
+// RequestInDoubt is the Invalid answer to an answer to a request that a restore could still take back. The key stays unused.
+const RequestInDoubt Reason = 112
+
+// AnswersRequest reports whether r pays or declines a request to pay.
+func (r *Request) AnswersRequest() bool { return r.Kind == Honour || r.Kind == entry.Decline }
+
 // KnownIn reports whether a command of some format can have the request.
 func (r *Request) KnownIn(f formats.Format) bool {
 	switch {
@@ -29,15 +47,15 @@ func (r *Request) KnownIn(f formats.Format) bool {
 	case r.Kind >= Capture:
 		return f >= formats.V5
 	}
-	return r.NeedsV7() && f >= formats.V7
+	return r.Kind >= Honour && r.Kind <= Return && f >= formats.V7
 }
 
 // NeedsV7 reports whether the request's entry can be made only once every outpost reads Format7, even if it has no details.
-func (r *Request) NeedsV7() bool { return r.Kind == Return }
+func (r *Request) NeedsV7() bool { return r.Kind >= entry.Ask && r.Kind <= Return }
 
 // BorrowsDetails reports whether the request's details are copied from the entry that it names. Those may
 // arrive between two attempts, so they are no part of its fingerprint.
-func (r *Request) BorrowsDetails() bool { return r.Kind == Return }
+func (r *Request) BorrowsDetails() bool { return r.Kind == Return || r.Kind == Honour }
 
 // The reasons that those requests bring. They are stored with keys, so their values are fixed.
 const (
@@ -68,7 +86,7 @@ const PayeeInDoubt Reason = 105
 func (r *Request) Plain() bool { return r.Kind < entry.Hold }
 
 func (r *Request) namesAnother() bool {
-	return r.Kind == Capture || r.Kind == entry.Void || r.Kind == Refund || r.Kind == Return
+	return r.Kind == Capture || r.Kind == entry.Void || r.Kind == Refund || r.Kind == Return || r.AnswersRequest()
 }
 
 // termsOK is the part of flaw for a request that is not Plain.
@@ -80,13 +98,15 @@ func (r *Request) termsOK() (accounts, amount bool) {
 		return false, false
 	}
 	switch r.Kind {
-	case entry.Hold, Capture:
+	case entry.Ask:
+		return !r.To.None() && r.To != r.From, r.Amount > 0
+	case entry.Hold, Capture, Honour:
 		return !r.To.None(), r.Amount > 0
 	case Refund:
 		return !r.To.None(), r.Amount >= 0
 	case Return:
 		return !r.To.None() && r.Why.Valid(), r.Amount >= 0
-	case entry.Void:
+	case entry.Void, entry.Decline:
 		return !r.To.None(), r.Amount == 0
 	case entry.Close:
 		return !r.To.None() && r.To != r.From, r.Amount == 0
@@ -140,7 +160,9 @@ func Backing(e *entry.Entry) Logged {
 func Origins(e *entry.Entry, yield func(Request)) {
 	r := For(e)
 	switch {
-	case e.Kind == entry.Hold, e.Kind == entry.Limit:
+	case e.Kind == entry.Payment && e.RequestOf() != entry.ID{}:
+		r.Kind = Honour
+	case e.Kind == entry.Hold, e.Kind == entry.Limit, e.Kind == entry.Ask:
 		r.Amount = e.Extras.Fields().Sum
 	case e.Reserves() < 0:
 		if e.Kind == entry.Payment {

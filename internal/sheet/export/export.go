@@ -252,6 +252,11 @@ func (e *Encoder) appendTerms(b []byte, r *Row) []byte {
 		}
 		b = strconv.AppendInt(append(b, `","held_minor":"`...), int64(x.Sum), 10)
 		b = e.releases.append(append(b, `","expires_at":"`...), x.Until)
+	case r.Kind == entry.Ask:
+		b = strconv.AppendInt(append(b, `","requested_minor":"`...), int64(x.Sum), 10)
+		b = e.releases.append(append(b, `","expires_at":"`...), x.Until)
+	case r.RequestOf() != entry.ID{}:
+		b = e.Network.AppendID(append(b, `","request":"`...), x.Other)
 	case r.RefundOf() != entry.ID{}:
 		b = e.Network.AppendID(append(b, `","refund_of":"`...), x.Other)
 		if why := r.ReturnReason(); why != 0 {

@@ -137,6 +137,8 @@ func whyNotPlain(e *entry.Entry, continued bool) string {
 	switch {
 	case e.Kind != entry.Payment:
 		return "it is not a payment"
+	case e.RequestOf() != entry.ID{}: // as a plain payment it would leave the request to be paid again
+		return "it pays a request"
 	case e.Extras.Fields().Other != entry.ID{}: // as a plain payment it would leave its hold open, or its sale to be refunded again
 		return "it is a capture or a refund"
 	case continued || e.Extras.More():

@@ -112,6 +112,14 @@ class ClientTest(unittest.TestCase):
         self.assertIn(f"<ClrSysRef>{report.transactions[0].answer.id}<", report.document)
         self.assertEqual((report.status, self.available(21)), ("ACSC", OPENING - 50))
 
+    def test_a_request_is_paid_once(self):
+        client = self.connect()
+        asked = client.request_payment(m.PaymentRequest(key=new_key(), payee="earth-1:100", payer="earth-1:22", amount_minor=50))
+        self.assertEqual([r.entry.requested_minor for r in client.list_requests(m.ListRequestsRequest(account="earth-1:22")).requests], [50])
+        client.pay_request(m.RequestAnswer(key=new_key(), id=asked.id))
+        self.assertEqual(client.decline_request(m.RequestAnswer(key=new_key(), id=asked.id)).reason, "request_answered")
+        self.assertEqual(self.available(22), OPENING - 50)
+
     def test_a_zero_that_is_given_is_sent(self):
         client = self.connect()
         client.limit_account(m.LimitAccountRequest(key=new_key(), account="earth-1:6", per_day_minor=0))

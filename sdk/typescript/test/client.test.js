@@ -103,6 +103,15 @@ test("a message is answered", async () => {
   assert.deepEqual([report.status, await available(21)], ["ACSC", opening - 50n]);
 });
 
+test("a request is paid once", async () => {
+  const client = connect();
+  const { id } = await client.requestPayment({ key: newKey(), payee: "earth-1:100", payer: "earth-1:22", amountMinor: 50n });
+  assert.deepEqual((await client.listRequests({ account: "earth-1:22" })).requests.map((r) => r.entry.requestedMinor), [50n]);
+  await client.payRequest({ key: newKey(), id });
+  assert.equal((await client.declineRequest({ key: newKey(), id })).reason, "request_answered");
+  assert.equal(await available(22), opening - 50n);
+});
+
 test("what the vault lacks is not done", async () => {
   const cancellation = { payer: "earth-1:1", key: newKey() };
   for (const address of replicas) await fault("hang-vault", address);

@@ -78,6 +78,22 @@ class Calls(ABC):
         """SubmitMessage makes the payments of a pacs.008 or the returns of a pacs.004, and answers with a pacs.002. It is safe to repeat."""
         return self._call("SubmitMessage", "write", request, m.MessageReport)
 
+    def request_payment(self, request: m.PaymentRequest) -> m.Answer:
+        """RequestPayment asks another account for money, and moves none. Call it at the payee's home. The answer's id names the request."""
+        return self._call("RequestPayment", "write", request, m.Answer)
+
+    def pay_request(self, request: m.RequestAnswer) -> m.Answer:
+        """PayRequest pays a request in full, once. Call it at the payer's home."""
+        return self._call("PayRequest", "write", request, m.Answer)
+
+    def decline_request(self, request: m.RequestAnswer) -> m.Answer:
+        """DeclineRequest says that a request will not be paid. Call it at the payer's home."""
+        return self._call("DeclineRequest", "write", request, m.Answer)
+
+    def list_requests(self, request: m.ListRequestsRequest) -> m.RequestList:
+        """ListRequests gives a page of the open requests to pay from and to an account. Call it at the account's home."""
+        return self._call("ListRequests", "read", request, m.RequestList)
+
     def cancel_payment(self, request: m.CancelPaymentRequest) -> m.CancelPaymentResponse:
         """CancelPayment makes sure that a key never pays, or says that it has. It is safe to repeat."""
         return self._call("CancelPayment", "write", request, m.CancelPaymentResponse)

@@ -576,7 +576,8 @@ class Entry:
     A "roster" names no account either, and its memo says which outpost joins or leaves.
     Nor do an "assign", which gives accounts to a bank, and a "day_close".
     A "release" names no account: it lets its outpost's accounts spend the dated payments that are due.
-    A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor."""
+    A "hold" reserves money, a "void" ends one unpaid, and "close", "rename" and "limit" change the account `from`. None has an amount_minor.
+    In a "request", `from` asks `to` for money, and in a "decline", `from` refuses. Neither has an amount_minor."""
     from_: str = ""
     to: str = ""
     amount_minor: int = 0
@@ -604,6 +605,10 @@ class Entry:
     """The payment that this one pays back."""
     return_reason: str = ""
     """Set beside refund_of if a bank or an operator has returned that payment: an ISO 20022 code, such as "AC06"."""
+    requested_minor: int | None = None
+    """What a "request" asks for. It has expires_at too."""
+    request: str = ""
+    """The request to pay that this payment pays, or that this "decline" refuses."""
     hold: str = ""
     """The hold that this payment captures, or that this "void" ends."""
     held_minor: int | None = None
@@ -830,6 +835,9 @@ class GetPaymentResponse:
     ended_by: str = ""
     refunded_minor: int | None = None
     """For a payment, at its payee's home: how much of it has been refunded."""
+    request_state: str = ""
+    """For a request to pay, at the homes of its accounts: "open", "paid", "declined", "expired", or "void" if an account is closed. ended_by then has any answer.
+    The payee's home gives "unconfirmed" if the request's time has passed, and an answer may still be on its way."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1128,6 +1136,17 @@ class ListDaysRequest:
 @dataclass(kw_only=True, slots=True)
 class ListHoldsRequest:
     account: str = ""
+    limit: int = 0
+    """50 by default, and at most 1,000."""
+    page: str = ""
+    """The last page's next_page."""
+
+
+@dataclass(kw_only=True, slots=True)
+class ListRequestsRequest:
+    account: str = ""
+    all: bool = False
+    """Also list those that are no longer open."""
     limit: int = 0
     """50 by default, and at most 1,000."""
     page: str = ""
@@ -1542,6 +1561,27 @@ class Payment:
 
 
 @dataclass(kw_only=True, slots=True)
+class PaymentRequest:
+    """PaymentRequest asks an account at any outpost to pay an account at this one."""
+    key: str = ""
+    """One of the payee's keys."""
+    payee: str = ""
+    """The account that asks, and the one that is asked."""
+    payer: str = ""
+    amount_minor: int = 0
+    expires_after: Duration | None = None
+    """Thirty days by default, and five years at most."""
+    memo: str = ""
+    payer_name: str = ""
+    """If set, the request is refused unless the payer's account has this name."""
+    allow_duplicate: bool = False
+    uetr: str = ""
+    """As in a Payment. They go to the payer's home, and the payment gets them too."""
+    end_to_end_id: str = ""
+    remittance: str = ""
+
+
+@dataclass(kw_only=True, slots=True)
 class PlaceHoldRequest:
     payment: Payment | None = None
     """The largest payment that the hold is for."""
@@ -1722,6 +1762,38 @@ class ReplicaStatus:
     kept_bytes: int = 0
     """The bytes of its last snapshot's files that belong on its disk, and of those that have left for the vault and the archive."""
     archived_bytes: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class RequestAnswer:
+    """RequestAnswer pays or declines a request to pay."""
+    key: str = ""
+    """One of the payer's keys."""
+    id: str = ""
+    """The request's id."""
+    memo: str = ""
+    """A payment has the request's memo by default."""
+    allow_duplicate: bool = False
+
+
+@dataclass(kw_only=True, slots=True)
+class RequestList:
+    requests: list[RequestListRequest] = field(default_factory=list)
+    """The first to expire comes first."""
+    next_page: str = ""
+    """Empty on the last page. An earlier page can be short, or have no requests."""
+    final_position: int = 0
+
+
+@dataclass(kw_only=True, slots=True)
+class RequestListRequest:
+    entry: Entry | None = None
+    """Its `from` is the account that asks, and its `to` the one that is to pay."""
+    request_state: str = ""
+    """As in a GetPaymentResponse."""
+    ended_by: str = ""
+    payee_name: str = ""
+    """The name of the account that asks."""
 
 
 @dataclass(kw_only=True, slots=True)
