@@ -14,7 +14,7 @@ import sys
 import time
 
 KINDS = ["payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover", "release", "choice",
-         "hold", "void", "close", "rename", "limit", "roster", "assign", "day_close"]
+         "hold", "void", "close", "rename", "limit", "roster", "assign", "day_close", "request", "decline"]
 OUTPOSTS = sys.argv[1:] or ["earth-1", "earth-2", "luna", "mars", "ceres"]
 
 

@@ -22,7 +22,7 @@
 //   - a debit is authorized, and a credit becomes spendable: ledger/money
 //   - credits are summed for an outpost that is behind: ledger/advising
 //   - dated payments wait, and are released: ledger/dating and storage/calendar
-//   - holds end once, and refunds and returns are added up: ledger/holding
+//   - holds end once, requests to pay are answered once, and refunds and returns are added up: ledger/holding
 //   - details are saved, and their parcels made and committed: ledger/detailing and storage/detaillog
 //   - a payment is found by its reference: ledger/finding
 //   - accounts are closed, renamed and limited: ledger/managing

@@ -108,6 +108,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [dated-payments](dated-payments.md): The payee's outpost releases a dated payment by its own clock.
 - [banks](banks.md): Banks that share an outpost.
 - [details](details.md): A payment's references are saved at home, and go only to the payee's outpost.
+- [scheme](scheme.md): Returns, pacs.008 and pacs.004, and requests to pay.
 - [references](references.md): What users see of details: the API, sheets that pay once, and search.
 - [books](books.md): A bank's books, and one feed for all its accounts.
 - [positions](positions.md): Banks' positions, with no work for a payment.

@@ -19,11 +19,12 @@ func TestTheGatewaysGuide(t *testing.T) {
 	o.check(err)
 	o.check(os.Symlink(filepath.Join(root, "examples"), filepath.Join(o.dir, "examples")))
 	o.env = []string{"PYTHONPATH=" + filepath.Join(root, "sdk/python/src"), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_RUNS_DIR=" + t.TempDir()}
-	o.followGuide("gateway", `(?s)(order-1 accepted mars-6\n){2}.*Reconciled 3 accounts, which hold 52750\..*527\.50`)
+	o.followGuide("gateway", `(?s)<GrpSts>ACSC<.* open +120\.00 .*Request +paid, as mars-.*\+45\.00 [^\n]*\(return of mars-\d+, AC06\)`+
+		`.*tharsis[^\n]*-120\.00 +380\.00.*(order-1 accepted mars-\d+\n){2}.*Reconciled 2 accounts, which hold 36750\.`)
 
 	day, err := os.ReadFile(filepath.Join(o.dir, "day.xml"))
 	o.check(err)
-	if !regexp.MustCompile(`(?s)CLBD[^\n]*>467\.00<.*<EndToEndId>order-1<.*CLBD[^\n]*>12\.50<.*CLBD[^\n]*>48\.00<.*Cheese`).Match(day) {
+	if !regexp.MustCompile(`(?s)CLBD[^\n]*>305\.00<.*BOOK[^\n]*Rent, March.*BOOK[^\n]*<EndToEndId>inv-2001<.*CLBD[^\n]*>30\.00<.*BOOK[^\n]*inv-2002`).Match(day) {
 		t.Errorf("the day's statements are\n%s", day)
 	}
 	o.run("verify", 0, "")

@@ -31,8 +31,8 @@ func TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet(t *testing.T) {
 	rents := 0
 	labtest.Await(t, "a new payment to pass the backlog", func() bool {
 		rents++
-		o.run(fmt.Sprintf("pay mars:1 earth:2 0.50 --memo =Rent%d --timeout 2m", rents), 0, "")
-		return strings.Contains(string(o.run("statement earth:2", 0, "")), "=Rent")
+		o.run(fmt.Sprintf("pay mars:1 earth:2 0.50 --memo =Rent%d --end-to-end-id 0041 --remittance Flat,2 --timeout 2m", rents), 0, "")
+		return strings.Contains(string(o.run("statement earth:2", 0, "")), "(id 0041)")
 	})
 	o.destroyMars()
 	o.run(restoreMars+"--from-peers", 0, "")
@@ -49,10 +49,11 @@ func TestPaymentsThatAPeerHeldBehindAGapComeOutAsASheet(t *testing.T) {
 	o.check(err)
 	o.run("pay --run again --file "+sheets[0], 1, `the column "status"`)
 	heading, _, _ := strings.Cut(string(text), "\n")
-	rent := regexp.MustCompile(`(?m)^lost-mars-\d+,mars:1,earth:2,0.50,memo:%3DRent\d+,,`).Find(text)
+	rent := regexp.MustCompile(`(?m)^lost-mars-\d+,mars:1,earth:2,0.50,memo:%3DRent\d+,,,memo:0041,memo:Flat%2C2,`).Find(text)
 	o.write("approved.csv", fmt.Sprintf("%s\n%sapproved\n", heading, rent))
 	o.run("pay --run again --file approved.csv --json --timeout 2m", 0, `"new":1,`)
 	o.run("statement mars:1 --json", 0, `"memo":"=Rent`)
+	o.run("statement mars:1 --find 0041 --json", 0, `"end_to_end_id":"0041","remittance":"Flat,2"`)
 	for _, path := range sheets {
 		o.check(os.Remove(path))
 	}

@@ -17,6 +17,7 @@ type messageCommand struct {
 	File string `arg:"" help:"A pacs.008 or a pacs.004. - is standard input."`
 	At   string `placeholder:"OUTPOST" help:"The home of the accounts that a pacs.004 returns from. A token names its own."`
 	duplicateFlag
+	timeoutFlag
 }
 
 func (*messageCommand) Help() string {

@@ -29,7 +29,7 @@ func (o *operator) followGuide(name, want string) {
 	o.t.Helper()
 	guide, err := os.ReadFile("../../docs/guides/" + name + ".md")
 	o.check(err)
-	script := `meridian() { "$0" "$@" --timeout 2m; }` + "\n"
+	script := `meridian() { if [ "$1" = fault ]; then "$0" "$@"; else "$0" "$@" --timeout 2m; fi; }` + "\n"
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script += string(block[1])
 	}

@@ -139,7 +139,8 @@ func TestEveryCallWithABanksToken(t *testing.T) {
 	bank := newBank(t, n, "1-20", ample)
 	held := rig.Must(bank.PlaceHold(ctx, &api.PlaceHoldRequest{Payment: &api.Payment{Key: "held", From: "earth-1:1", To: "earth-1:3", AmountMinor: 1}}))(t)
 	sale := rig.Must(bank.Pay(ctx, &api.Payment{Key: "sale", From: "earth-1:3", To: "earth-1:1", AmountMinor: 1}))(t)
-	calls, c, methods := everyCall(held, sale), grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
+	asked := rig.Must(bank.RequestPayment(ctx, &api.PaymentRequest{Key: "ask", Payee: "earth-1:3", Payer: "earth-1:1", AmountMinor: 1}))(t)
+	calls, c, methods := everyCall(held, sale, asked), grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
 		name := methods.Get(i).Name()
 		may := strings.Contains(calls[name].allowed, "gateway") || slices.Contains(strings.Fields(besides), string(name))

@@ -46,7 +46,7 @@ func TestEveryCallGoesThroughTheGate(t *testing.T) {
 		"FindPayments":  `{"outpost":"earth-1","within":"60s"}`,
 		"FindReference": `{"account":"earth-1:1","text":"inv-1"}`,
 		"GetBalance":    `{"account":"earth-1:1","as_of":{"position":"1"}}`,
-		"GetStatement":  account, "ListHolds": account, "GetAccountFeed": account, "FollowAccount": account,
+		"GetStatement":  account, "ListHolds": account, "ListRequests": account, "GetAccountFeed": account, "FollowAccount": account,
 	}
 	c, methods, reads := grpcClient(t, n.Address(0, 0)), api.File_meridian_v1_ledger_proto.Services().Get(0).Methods(), 0
 	for i := range methods.Len() {

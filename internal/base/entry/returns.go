@@ -3,6 +3,7 @@ package entry
 import (
 	"encoding/binary"
 	"errors"
+	"regexp"
 	"strings"
 )
 
@@ -15,10 +16,11 @@ type ReturnReason uint32
 // ErrReturnReason is for text that is no such code. The standard's list grows every quarter, so only the form is checked.
 var ErrReturnReason = errors.New("a return's reason is an ISO 20022 code of four letters or digits, such as AC06 for a blocked account, AM05 for a duplicate or FRAD for fraud")
 
+var returnCode = regexp.MustCompile(`^[0-9A-Za-z]{4}$`)
+
 // ParseReturnReason reads a code in either letter case.
 func ParseReturnReason(code string) (ReturnReason, error) {
-	const size = 4
-	if len(code) != size || strings.ContainsFunc(code, func(r rune) bool { return !('0' <= r && r <= '9' || 'a' <= r|' ' && r|' ' <= 'z') }) {
+	if !returnCode.MatchString(code) {
 		return 0, ErrReturnReason
 	}
 	return ReturnReason(binary.BigEndian.Uint32([]byte(strings.ToUpper(code)))), nil

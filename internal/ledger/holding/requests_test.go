@@ -143,6 +143,22 @@ func TestPayingARequestIsAPaymentLikeAnyOther(t *testing.T) {
 	Want(t, "the open requests", listed(mars, tenant, false), 0)
 }
 
+func TestARequestAheadOfABacklogIsPaidOnceThatHasArrived(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	Converge(all)
+	earth.Pay(landlord, shop, 1)
+	id := earth.Request(ask(landlord, tenant, Day)).ID(Earth)
+	earth.Tick(0)
+	mars.Step(earth.Entries(id.Number))
+	mars.Tick(0)
+	payment := honour(id, landlord)
+	payment.Key = "rent"
+	Want(t, "behind a gap", mars.Request(payment), ledger.Answer{Outcome: ledger.Invalid, Reason: request.RequestInDoubt})
+	Converge(all)
+	Want(t, "under the same key", mars.Request(payment).Outcome, ledger.Accepted)
+}
+
 func TestAnAnswerThatComesBackWithoutItsKeyStillCounts(t *testing.T) {
 	mars := NewFoundedOutposts(t)[Mars]
 	march, april := mars.Request(ask(shop, tenant, Day)).ID(Mars), mars.Request(ask(shop, tenant, 2*Day)).ID(Mars)

@@ -88,16 +88,17 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
 		for rest, n := run.Entries, run.First; (run.Manages || run.Flags&entry.FlagTerms != 0) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
-			if h, more := rest.First(), rest.FirstReserves(); more != 0 {
+			switch h, more := rest.First(), rest.FirstReserves(); {
+			case more != 0:
 				*in.Reserved.At(h.From()) += more
-			} else if h.To().Home() == ig.Home && rest.FirstIsOfRequest() {
+			case h.To().Home() == ig.Home && rest.FirstIsOfRequest():
 				in.Requests = rest[:h.Size()].Unpack(in.Requests)
-			} else if h.Kind() == entry.Close || h.Kind() == entry.Rename {
+			case h.Kind() == entry.Close || h.Kind() == entry.Rename:
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)
-			} else if h.Kind() == entry.Assign {
+			case h.Kind() == entry.Assign:
 				a, _ := positions.AssignmentOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]) // the store has checked its memo
 				in.Assignments = append(in.Assignments, a)
-			} else if h.Kind() == entry.Roster {
+			case h.Kind() == entry.Roster:
 				if event, err := roster.EventOf(run.Stream, n, &rest[:h.Size()].Unpack(nil)[0]); err == nil {
 					in.Events = append(in.Events, event)
 				} else if ig.Format.Get() >= formats.V6 { // format 5 passed over the memos that it had blanked

@@ -17,11 +17,11 @@ const (
 	Cancel
 )
 
-// Return, from Format7 on, is a Refund that an operator or the bank of From makes, for the reason Why. No daily limit
+// Return is, from Format7 on, a Refund that an operator or the bank of From makes, for the reason Why. No daily limit
 // stops it, and a freeze does only if it is an operator's and the sender is a bank.
 const Return entry.Kind = 27
 
-// Honour, from Format7 on, pays the request Of in full. From must be the account that was asked, and To the one that asked, as in an
+// Honour pays the request Of in full, from Format7 on. From must be the account that was asked, and To the one that asked, as in an
 // entry.Decline. An entry.Ask has its sum as the Amount, and its expiry as the Release.
 const Honour entry.Kind = 26
 

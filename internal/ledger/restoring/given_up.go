@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/detailing"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -16,6 +17,8 @@ type GivenUp struct {
 	Stream   entry.Outpost
 	Kept     entry.Number
 	Closings closing.Closings
+	// Details has those that reached this outpost, for the entries that pay its accounts.
+	Details detailing.Moment
 	// Names has every outpost's, by slot.
 	Names []string
 	// Remade says that the restore makes a last disk's entries again, which may be these.
@@ -28,7 +31,8 @@ func (rc *Restorer) reportGivenUp(c *closing.Closing) {
 	for _, cut := range c.Cuts {
 		beyond := view.Count(cut.Stream) > cut.Count || slices.ContainsFunc(view.Ahead(cut.Stream), func(r entry.Range) bool { return r.Last > cut.Count })
 		if beyond && cut.Stream != rc.Home && rc.OnGivenUp != nil {
-			rc.OnGivenUp(GivenUp{View: view, Stream: cut.Stream, Kept: cut.Count, Closings: rc.State.Closings, Names: rc.Names, Remade: cut.Remade != 0})
+			details := rc.Own.Details.At(detailing.Names{Home: rc.Home, Closings: rc.State.Closings})
+			rc.OnGivenUp(GivenUp{View: view, Details: details, Stream: cut.Stream, Kept: cut.Count, Closings: rc.State.Closings, Names: rc.Names, Remade: cut.Remade != 0})
 		}
 	}
 }

@@ -87,7 +87,9 @@ func (s *GivenUpSheets) save(path string, n *network.Network, g *restoring.Given
 
 // writeGivenUp writes about so many bytes at most. Its last row counts the entries that it left out, if there are any.
 func writeGivenUp(out io.Writer, n *network.Network, g *restoring.GivenUp, room int64) (leftOut int, _ error) {
-	_, failure := io.WriteString(out, "reference,from,to,amount,memo,release_at,status\n")
+	_, failure := io.WriteString(out, "reference,from,to,amount,memo,release_at,uetr,end_to_end_id,remittance,status\n")
+	finder := g.Details.Finder()
+	defer finder.Close()
 	var line []byte
 	var continued entry.Number // the entry that belongs to the same atomic batch as the one before it
 	unread, err := g.View.ScanBeyond(g.Stream, g.Kept, func(first entry.Number, entries []entry.Entry) bool {
@@ -104,14 +106,19 @@ func writeGivenUp(out io.Writer, n *network.Network, g *restoring.GivenUp, room 
 				leftOut++
 				continue
 			}
-			line = appendGivenUp(line[:0], n, g.Closings.Name(g.Stream, number), e, givenUpStatus(e, why, g.Remade))
+			id, status := g.Closings.Name(g.Stream, number), givenUpStatus(e, why, g.Remade)
+			details, state, err := finder.Of(id, e)
+			if e.Extras.Detailed() && (err != nil || state != entry.DetailsPresent) { // the row matters more than they do
+				status += " (it had details that this outpost lacks)"
+			}
+			line = appendGivenUp(line[:0], n, id, e, details, status)
 			room -= int64(len(line))
 			_, failure = out.Write(line)
 		}
 		return failure == nil
 	})
 	if leftOut += unread; leftOut > 0 && failure == nil {
-		_, failure = fmt.Fprintf(out, ",,,,,,up to %d more entries could not be decoded or had no room\n", leftOut)
+		_, failure = fmt.Fprintf(out, ",,,,,,,,,up to %d more entries could not be decoded or had no room\n", leftOut)
 	}
 	if err = errors.Join(err, failure); err == nil && line == nil && leftOut == 0 {
 		return 0, errNoRows
@@ -130,11 +137,11 @@ func givenUpStatus(e *entry.Entry, whyNotPlain string, remade bool) string {
 	return fmt.Sprintf("%s of %s: %s", e.Kind, words.Time(e.AcceptedAt.UTC()), advice)
 }
 
-func appendGivenUp(line []byte, n *network.Network, id entry.ID, e *entry.Entry, status string) []byte {
+func appendGivenUp(line []byte, n *network.Network, id entry.ID, e *entry.Entry, d entry.Details, status string) []byte {
 	line = fmt.Appendf(line, "%s%s,%s,%s,%s,", sheet.LostPrefix, n.FormatID(id), n.AppendAccount(nil, e.From), n.AppendAccount(nil, e.To), words.Amount(e.Amount))
 	release := ""
 	if at := e.ReleaseAt(); at != 0 {
 		release = words.Time(at.UTC())
 	}
-	return fmt.Appendf(line, "%s,%s,%s\n", sheet.MemoCell(e.Memo), release, status)
+	return fmt.Appendf(line, "%s,%s,%s,%s,%s,%s\n", sheet.MemoCell(e.Memo), release, d.UETR, sheet.MemoCell(d.EndToEndID), sheet.MemoCell(d.Remittance), status)
 }

@@ -1,0 +1,53 @@
+# Returns, messages between banks, and requests to pay
+
+A model wrote this. The figures are rough: single runs on three cores of a machine whose load was about 100.
+
+## Returns
+
+A frozen account could be paid, and nobody could send the money back. A return is a refund with a reason, so the index of refunds keeps both within their payment, through restores too.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the reason goes | The extra field *last*, which no payment used. All eight flags are taken | The memo: a holder could write a refund that reads as a return. Details: a restore can lose them, and the checker can't see them. A new kind: every sum of money tests for the kind `payment` |
+| Whose return it is | The bank's mark, so the history shows that no bank passed an operator's freeze | Having an operator's freeze stop operators too. They would have to unfreeze first, and the holder could spend meanwhile |
+| Daily limits | They neither count nor stop a return | A limit of 500 would keep a mistaken 50,000 in the account for 100 days |
+| Details | The API copies the payment's, and leaves them out of the fingerprint | Copying in the ledger, as a capture does. Another outpost's details may be cold, and no verdict carries them |
+
+## pacs.008 and pacs.004
+
+The first idea was to read pacs.008 as a sheet, like pain.001. A sheet's keys come from its run's name, which a call over the API doesn't have. The same message sent by both ways would have been paid twice.
+So both ways run `service/clearing`, which makes only the API's calls, with keys from the message. pain.001 stays a sheet, and is not taken over the API for the same reason.
+
+`TxId` comes before the UETR as the key. A message that is made again often has new UETRs, and then gets `key_reused` and no second payment.
+A message with a mistake gets an error and no `RJCT`, since a mangled copy of a message that was paid must not be called rejected. For the same reason a possible duplicate is `PDNG`.
+
+| Rough | |
+|---|---|
+| 100,000 payments by the command | 5.3 s |
+| 10,000 by one call, in JSON | 3.9 s |
+| 300 returns found by end-to-end id, just after those payments | Not done in 20 s. Each makes a search. I didn't find out how much of that was the load, or an index that was still being built |
+
+Checks of the XML, with schemas from open-source repositories, none of them committed:
+
+- `xmllint` found pain.002.001.10, camt.053.001.08 with a return, and the example pacs.008 valid. The example pacs.004 is valid as version 10.
+- The four copies of pacs.002.001.10 that I found were subsets for other schemes, or toys, and none accepts a plain report. Ours is valid against the full version 11 once its namespace is changed, and its elements are in the order of a library's classes for version 10.
+- The only pain.002.001.03 was Germany's subset, which allows only rejections. That version was compared with the library's classes alone.
+- Of 34 public samples, 30 were carried out or rejected by transaction once their accounts and currency were replaced. Most are in an envelope, which is why the reader takes one. Three were refused since their `Document` is in no namespace, and one for a currency that my script had missed.
+- `variants` found no misreading in 39 forms of the two examples, or in 62 of a sheet with the three columns of details. Each ran against its own earlier payment, so any other reading would have shown as `key_reused`. Amounts with exponents, and an unknown column, stop a sheet as they did before.
+
+## Requests to pay
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Listing a holder's requests | The calendar files other outposts' requests as they are held | Reading the account's entries back to the longest expiry: a block for each entry, every time the console asks |
+| Records of entries that a restore drops | Reads check each record against its stream | Cutting the calendar by held entries. It is cut by final ones, for dated payments |
+| A request ahead of a backlog | Its answer is put off, with the key unused | Paying it. If a restore then lost the request, the sender's retry would make a second one, and the rent could be paid twice |
+| Expiry | No entry. The sender says `expired` once it holds the payer's stream up to that time, and `unconfirmed` until then | An entry at the payer's home would reach feeds. It would also let any sender make another outpost write, and send, an entry for each request |
+| Order | An answer may sort before its request, since it depends on no money of the request's | Stamping it later. One request from an outpost with a promise would put the payer's whole stream weeks ahead |
+| Floods | A limit for each pair of accounts, at the sender's home | A limit at the payer's home can't keep an entry out of the history. Counting only open requests lets a short expiry, or each decline, make room for another |
+
+The limit doesn't stop a bank from using many accounts. An operator can freeze those.
+
+## What the simulator found
+
+Nothing in the ledger so far. Its first failures were the workload's: a freeze whose key was lost is made again on purpose, so the checker can't match freezes with answers after a restore, and those worlds now send them unrecorded.
