@@ -45,7 +45,7 @@ type DayStatement struct {
 	Entries                 []entry.ID
 }
 
-// Day is one close, with the statements of all the accounts that were asked for.
+// Day is one close, with the statements of all the Accounts.
 type Day struct {
 	Number     uint64
 	ID         entry.ID
@@ -56,12 +56,14 @@ type Day struct {
 type Days struct {
 	checker *Checker
 	home    entry.Outpost
-	first   map[entry.ID]Day
+	// Accounts are those whose statements are read.
+	Accounts entry.AccountRanges
+	first    map[entry.ID]Day
 }
 
 // NewDays returns a Days that has read nothing.
-func (c *Checker) NewDays(home entry.Outpost) *Days {
-	return &Days{checker: c, home: home, first: map[entry.ID]Day{}}
+func (c *Checker) NewDays(home entry.Outpost, accounts entry.AccountRanges) *Days {
+	return &Days{checker: c, home: home, Accounts: accounts, first: map[entry.ID]Day{}}
 }
 
 func (d *Days) fail(day *Day, account entry.Account, what string) {
@@ -104,7 +106,7 @@ func (d *Days) Settle(days []Day, history entry.Packed) {
 		entries = entries[1:]
 		counts[h.Stream()]++
 		for _, account := range []entry.Account{e.From, e.To} {
-			if !account.None() && account.Home() == d.home {
+			if account.Home() == d.home && d.Accounts.Has(account.Number()) {
 				unbooked[posting{account, d.checker.Closings.Name(h.Stream(), counts[h.Stream()])}] = e.Change(account)
 			}
 		}

@@ -18,7 +18,9 @@ type bankClient struct {
 	*check.Bank
 	// restores says that outposts may be lost. The other clients' evidence then comes by another way, so the bank only follows its feed.
 	restores bool
-	cursor   []byte
+	// noFeed says that it only keeps the books. The checker of feeds knows no keys of captures or refunds.
+	noFeed bool
+	cursor []byte
 	// caughtUp is the final position of the last page that had no more to give, and shown what the outpost then said of the bank.
 	caughtUp entry.Position
 	shown    *banking.Bank
@@ -34,10 +36,23 @@ func (w *World) AddBanks(restores bool) {
 	accounts, err := entry.ParseAccountRanges("1,5-8,1000-1999")
 	w.Must(err)
 	for home := range entry.Outpost(len(w.Outposts)) {
-		b := &bankClient{World: w, Bank: w.Checker.NewBank(home, accounts, 30), restores: restores, days: w.Checker.NewDays(home)}
+		b := &bankClient{World: w, Bank: w.Checker.NewBank(home, accounts, 30), restores: restores, days: w.Checker.NewDays(home, bookedAccounts)}
 		w.banks = append(w.banks, b)
 		w.Sim.After(ms, b.act)
 	}
+}
+
+// AddBookkeepers gives every outpost a bank that follows no feed.
+func (w *World) AddBookkeepers() {
+	w.AddBanks(true)
+	for _, b := range w.banks {
+		b.noFeed = true
+	}
+}
+
+// stayingBanks leaves out the banks of the outposts that have left.
+func (w *World) stayingBanks() []*bankClient {
+	return slices.DeleteFunc(slices.Clone(w.banks), func(b *bankClient) bool { return w.left.Has(b.Home) })
 }
 
 func (b *bankClient) act() {
@@ -74,7 +89,9 @@ func (b *bankClient) charter(r *replica.Replica, l *ledger.Ledger) (err error) {
 }
 
 func (b *bankClient) follow(l *ledger.Ledger, acknowledged check.Receipt) (err error) {
-	if b.cursor == nil {
+	if b.noFeed {
+		return nil
+	} else if b.cursor == nil {
 		if b.cursor, err = l.FeedCursor(ledger.Bound{Position: 1}); err != nil {
 			return err
 		}
@@ -132,10 +149,12 @@ func (w *World) someBank(home entry.Outpost) entry.Bank {
 }
 
 func (w *World) settleBanks(history entry.Packed, summaries []check.Summary) {
-	for _, b := range w.banks {
+	for _, b := range w.stayingBanks() {
+		if b.settleBooks(history, &summaries[b.Home]); b.noFeed {
+			continue
+		}
 		b.caughtUp = 0
 		w.Await(time.Minute, "a bank's feed to catch up", func() bool { return b.caughtUp == w.total() && b.shown != nil })
 		b.Bank.Settle(history, b.shown.Net)
-		b.settleBooks(history, &summaries[b.Home])
 	}
 }

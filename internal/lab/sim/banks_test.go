@@ -9,12 +9,11 @@ import (
 )
 
 // TestRandomBanks has every kind of fault, while a bank at each outpost follows its feed, keeps its books and spends its limit.
-// Every third seed has holds, closed accounts and dated payments too.
 func TestRandomBanks(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
-		v.Banks, v.Shops, v.Dated = true, v.Seed%3 == 1, v.Seed%3 == 1
+		v.Banks = true
 		RunStorm(t, v, []func(*Storm, *Machine) []Fault{(*Storm).roughFaults, (*Storm).diskErrors}[v.Seed%2])
 	})
 }
@@ -24,6 +23,23 @@ func TestRandomBanksThroughRestores(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) { runLosses(t, v, nil, func(w *World) { w.AddBanks(true) }) })
+}
+
+// TestRandomBooks closes days and names banks through restores. Seeds add holds, closed accounts and dated payments, credits that clear ahead, or joins and leaves.
+func TestRandomBooks(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	eachHundredthSeed(t, func(t *testing.T, v Variant) {
+		switch v.Seed % 3 {
+		case 0:
+			joinAndLeaveWithRestores(t, v, (*World).AddBookkeepers)
+		case 1:
+			v.Shops, v.Dated = true, true
+			runLosses(t, v, (*Storm).creditFaults, (*World).AddBookkeepers)
+		default:
+			runLosses(t, v, (*Storm).backlogFaults, (*World).AddBookkeepers)
+		}
+	})
 }
 
 func TestMoneyThatIsSpentAheadOfItsEntriesIsInTransit(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
+// bookedAccounts leaves out the numbers that openings get after a restore. Those lie millions apart, and each page would tally all the numbers between.
+var bookedAccounts = entry.RangesOf(entry.AccountRange{First: 1, Last: 9999})
+
 // keepBooks now and then gives the bank another name, closes a day, or reads an earlier day or the banks' positions.
 func (b *bankClient) keepBooks(r *replica.Replica, l *ledger.Ledger) (err error) {
 	last := l.Days().Last().Day
@@ -35,14 +38,14 @@ func (b *bankClient) keepBooks(r *replica.Replica, l *ledger.Ledger) (err error)
 	return err
 }
 
-// readDay gives a day's statements of all the outpost's accounts. One of them is read by itself too.
+// readDay gives a day's statements of the bookedAccounts. One of them is read by itself too.
 func (b *bankClient) readDay(l *ledger.Ledger, number uint64) (check.Day, error) {
 	closed, cursor, err := l.DayCursor(number)
 	day := check.Day{Number: number, ID: closed.ID, Statements: map[entry.Account]check.DayStatement{}}
 	var accounts []entry.Account
 	for err == nil && cursor != nil {
 		var page ledger.BooksPage
-		page, err = l.Books(entry.RangesOf(entry.AccountRange{First: 1, Last: entry.MaxAccountNumber}), cursor, true, 5000)
+		page, err = l.Books(b.days.Accounts, cursor, true, 5000)
 		for _, a := range page.Accounts {
 			was, is := booking.InTransit(a.Opening), booking.InTransit(a.Closing)
 			day.Statements[a.ID], accounts = check.DayStatement{Opening: a.Opening + was, Closing: a.Closing + is, WasInTransit: was, InTransit: is}, append(accounts, a.ID)
@@ -100,12 +103,8 @@ func (w *World) withLedger(home entry.Outpost, what string, f func(*replica.Repl
 
 // closeLastDays follows a convergence. The first round of closes comes after any command that was on its way, and the second after every entry.
 func (w *World) closeLastDays() {
-	if w.banks == nil || w.booksClosed {
-		return
-	}
-	w.booksClosed = true
 	for range 2 {
-		for _, b := range w.banks {
+		for _, b := range w.stayingBanks() {
 			var day uint64
 			w.withLedger(b.Home, "a last day", func(r *replica.Replica, l *ledger.Ledger) (bool, error) {
 				last, banks := l.Days().Last().Day, l.Banks()

@@ -70,6 +70,8 @@ func (w *World) total() (total entry.Position) {
 // Converge waits until every call is settled, and every replica votes and has it all final.
 func (w *World) Converge() {
 	w.t.Helper()
+	lastDaysDue := w.banks != nil && !w.booksClosed
+	w.booksClosed = w.banks != nil
 	w.Await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
 	w.awaitRoster()
 	w.awaitReleases()
@@ -84,7 +86,9 @@ func (w *World) Converge() {
 			return m.votes() && m.Own().FinalPosition >= w.total()
 		})
 	}
-	w.closeLastDays()
+	if lastDaysDue {
+		w.closeLastDays()
+	}
 }
 
 // export reads a replica's whole history. It may find damage, and is then tried again. On a bounded disk the history

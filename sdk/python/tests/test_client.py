@@ -112,6 +112,15 @@ class ClientTest(unittest.TestCase):
         self.assertIn(f"<ClrSysRef>{report.transactions[0].answer.id}<", report.document)
         self.assertEqual((report.status, self.available(21)), ("ACSC", OPENING - 50))
 
+    def test_a_bank_has_a_position_and_a_booked_day(self):
+        client = self.connect()
+        client.issue_token(m.IssueTokenRequest(role="bank", bank="ares", accounts="30-30", deposit_limit_minor=0))
+        client.get_payment(m.GetPaymentRequest(id=client.pay(payment(30, 70)).id, wait_for="final", wait="30s"))
+        [bank] = [b for b in client.get_bank_settlement(m.GetSettlementRequest()).banks if b.bank == "ares"]
+        self.assertEqual((bank.net_minor, bank.closing_minor), ("-70", OPENING - 70))
+        day = client.close_day(m.CloseDayRequest(day=client.list_days(m.ListDaysRequest()).next_day))
+        statement = client.get_statement(m.GetStatementRequest(account="earth-1:30", day=day.day))
+        self.assertEqual((statement.day, statement.closing_minor), (day, OPENING - 70))
     def test_a_request_is_paid_once(self):
         client = self.connect()
         asked = client.request_payment(m.PaymentRequest(key=new_key(), payee="earth-1:100", payer="earth-1:22", amount_minor=50))

@@ -258,6 +258,17 @@ test("payments and a feed outlast their leaders", async ({ signal }) => {
   assert.equal(await available(5), opening - BigInt(paid.length) - 3n);
 });
 
+test("a bank has a position and a booked day", async () => {
+  const client = connect();
+  await client.issueToken({ role: "bank", bank: "ares", accounts: "30-30", depositLimitMinor: 0n });
+  await client.getPayment({ id: (await client.pay(payment(30, 70n))).id, waitFor: "final", wait: { seconds: 30n } });
+  const bank = (await client.getBankSettlement({})).banks.find((b) => b.bank === "ares");
+  assert.deepEqual([bank.netMinor, bank.closingMinor], ["-70", opening - 70n]);
+  const day = await client.closeDay({ day: (await client.listDays({})).nextDay });
+  const statement = await client.getStatement({ account: "earth-1:30", day: day.day });
+  assert.deepEqual([statement.day.id, statement.closingMinor], [day.id, opening - 70n]);
+});
+
 test("an ended certificate is refused", async () => {
   const ca = readFileSync(env.TEST_ROTATED_CA, "utf8");
   await assert.rejects(connect(`https://${env.TEST_STOLEN}`, { ca }).locate({}), { outcome: "invalid", reason: "untrusted" });
