@@ -44,13 +44,14 @@ Every open file now has a guard, since any may leave while it is open. That cost
   With files that are only being filled in, the fill had always ended that. Pages that a command has missed are now held until the next snapshot, even beyond the cache's size.
   Stack traces showed that an advice can reach back into cold segments. That is rare, but on a bounded disk it needs a store to answer.
 - **A lost vault could not be replaced.** The first test on real processes found it. The leader's failure to verify a batch counted as trouble with the archive, so `vault create` saw no good store. The two are now reported apart.
-- Four storms failed because the simulator read the whole history in one call, which no cache of eight extents can serve. On bounded disks it now pages, as a client does.
+- Four storms failed because the simulator read the whole history in one call, which no cache of eight extents can serve. Seven later ones did so for its details. On bounded disks it now pages, as a client does.
 
 ## Limits
 
 - A table of keys can be merged at one replica just before it leaves at another. The vault then keeps only one of the two forms, so the other has one copy, although its keys have at least two. If that copy is lost, the replica that lists it must be replaced. Preventing this needs merges to wait for the log, and was not built.
 - An archived table is never merged, so keys from long ago leave more tables to search.
 - The index of references is in no snapshot, so it neither leaves nor counts in `kept_bytes`. A rebuilt replica reads all archived details once to make it.
+- A read that needs more pages than the cache has never ends, and fails after a minute. The least cache is 2 GiB, or 16 MiB while the disk is nearly full. A smaller page of rows then works.
 - Files never come back, and nothing is ever deleted from an archive.
 - `backup create` reads every archived file again each time, and `backup compare` copies them all.
 - The alarm lasts for a whole pass after one bad extent. At 100 MB/s that is three hours for each TB *calc*.

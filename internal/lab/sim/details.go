@@ -157,11 +157,11 @@ func (w *World) settleDetails() {
 		return
 	}
 	for _, m := range w.staying() {
-		shown := false
+		shown, read := false, entry.Position(0)
 		w.Await(2*time.Minute, m.String()+" to have and show all its details", func() bool {
 			readAt(m, func(l *ledger.Ledger) (err error) {
 				if !shown && l.Summary().Details.Awaited() == nil {
-					err = w.showAllDetails(l)
+					err = w.showAllDetails(l, &read)
 					shown = err == nil
 				}
 				return err
@@ -182,15 +182,21 @@ func (w *World) settleDetails() {
 	w.t.Logf("the details that were shown: %v", w.details.Settle())
 }
 
-func (w *World) showAllDetails(l *ledger.Ledger) error {
-	reader, err := l.History(ledger.Period{})
+// showAllDetails goes on after the entries that it has read, since on a bounded disk they may not all fit in the cache.
+func (w *World) showAllDetails(l *ledger.Ledger, read *entry.Position) error {
+	reader, err := l.History(ledger.Period{Since: ledger.Bound{Position: *read + 1}})
+	rows := 5000
+	if w.Archives != nil { // the cache has eight small extents
+		rows = 100
+	}
 	for err == nil {
 		var page ledger.HistoryPage
-		if page, err = reader.Rows(5000); err != nil || page.Count == 0 {
+		if page, err = reader.Rows(rows); err != nil || page.Count == 0 {
 			break
 		}
 		if err = l.AddDetails(page.Rows, nil); err == nil {
 			w.sawDetails(l, page.Rows, true)
+			*read += entry.Position(page.Count)
 		}
 	}
 	return err
