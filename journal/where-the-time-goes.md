@@ -111,3 +111,27 @@ All datagrams passed through one machine, whose network carried about 100,000 a 
 
 With the emulator on five machines, each carrying some of the links, the losses were those of the network file, and no tunnel passed 45%. Only the machine of Mars's links needs the control address.
 **The two runs above had one such machine, so some of their excess, and Ceres's late start, may have been the test bed's.** We did not record its tunnel then.
+
+### The harder size, with a third of its backlog
+
+This is one verified run on those 30 machines, with the code just after 8265ec42. It had 8 outposts, 20 million accounts, 500 million dark payments and 2,000 live ones a second. The hosts withheld 4 to 23% of the CPU.
+Mars's leader handed over as sick at minute 35. Earth-1's leader was killed at minute 55, and Mars's at minute 80.
+
+| | Target | Result |
+|---|---|---|
+| The catch-up; its floor, minutes | 1.10 times | 266; 200, which is **1.33** |
+| Bytes on the link for each coded byte | | 1.39 |
+| Mars can spend its credits, minutes | 25 | 24.7 |
+| A new payment shows; a new credit can be spent: p99 beyond light time, s | 60; 180 | **2,919**; **202** |
+| Acknowledgements: median; p99; slowest, ms | p99 25 | 11; **164**; 2,408 |
+| Largest replica, MiB | 1,918 | **1,968** |
+
+| Minutes | Entries that Mars took in, millions | |
+|---|---|---|
+| 0 to 111 | 15 | The three changes of leader fall here |
+| 111 to 214 | 330 | 3.2 million a minute, where the link brings 2.4 |
+| 214 to 236 | 5 | A hole |
+| 236 to 266 | 130 | |
+
+Mars's busiest replica used 3.2 of its 8 cores. Making final took 43% of the catch-up, taking in 35%, and snapshots 33%, side by side. The p99 of acknowledgements was 3,678 ms before accounts had one row.
+Ceres held the dark phase's payments within a light time of its end, so its late start above was probably the test bed's.
