@@ -55,24 +55,25 @@ The third benchmark had `--small-files`, and SeaweedFS as its vault. It found tw
 **A restored replica halted with "too many open files".** It held a descriptor for each file of its snapshot and each peer that fetched it. Two peers and 11,000 files passed the limit of 20,000.
 A backup held as many. Both now open a cold file only to read it (f54dd415). If a merge has deleted it meanwhile, the fetch goes on from the newer snapshot.
 
-**The growth of a restore was the benchmark's own.** With a segment for each block, the blocks that train a model counted as cold, and the replica closed once for each. Those blocks and the models' own are now hot in any layout (30f0462f).
+**A part of the growth of rebuilds and restores was the benchmark's own.** With a segment for each block, the blocks that train a model counted as cold, and the replica closed once for each. Those blocks and the models' own are now hot in any layout (30f0462f).
 In rough runs on three cores, a rebuild at 15 million payments went from 9.4 s to 1.8 at 14 million, and a restore from 14.6 s to 4.7. At 2.7 million they took 2.1 and 5.2 s.
 
 With both mended, each of the three timed runs went on into the restore at 47 million, and one finished it. But the time allowed ended all three before they gave that size's figures.
-So the counts of ten years rest on one rough run, on three cores of a machine whose load rose to 90, with SeaweedFS:
+So the counts of ten years rest on two rough runs with SeaweedFS, on three cores of a machine whose load rose to 90 and to 180:
 
-| | 2.6 million | 31 million |
+| | 2.7 million | 31 million |
 |---|---|---|
-| Files; open descriptors | 768; 128 | 8,657; 135 |
-| A wiped replica votes, s | 2.2 | **3.6** |
-| A restored outpost takes a payment, s | 3.8 | **11.7** |
-| Read from the vault first, MB | 41 | 68 |
-| Every replica has everything, s | 6.7 | 76 |
-| A restart, s | 1.1 | **2.0** |
-| Memory after it, MB | 141 | 173 |
-| A dormant account's statement, ms | 1.3 | 1.7 |
+| Files; open descriptors | 800; 128, 157 | 8,700; 135, 137 |
+| A wiped replica votes, s | 2.2, 2.6 | **3.6**, 3.2 |
+| A restored outpost takes a payment, s | 3.8, 3.0 | **11.7**, **8.3** |
+| Read from the vault first, MB | 41, 38 | 68, 81 |
+| Every replica has everything, s | 6.7, 5.9 | 76, 83 |
+| A restart, s | 1.1, 1.4 | **2.0**, 1.3 |
+| Memory after it, MB | 141, 170 | 173, 179 |
+| A dormant account's statement, ms | 1.3, 1.5 | 1.7, 1.9 |
 
-An old key's median doubled too, from 2.8 to 5.4 ms, so the machine was slower at the second size. **The ratios at these counts of files are not shown.**
+In the first run an old key's median doubled too, so the machine was slower at the second size. In the second it didn't.
+**The restore took about three times as long in both, and that is not traced.** It read up to twice the bytes first. Which files those were is not known: hot volumes and files that are new in the last snapshot are suspects.
 
 ## Merges in an absence
 
@@ -103,7 +104,7 @@ These are calculations, for an outpost that made 20 billion of them.
 |---|---|---|
 | Read before a vote | The open table of keys, and each stream's open segment: about 1 GB | 580 GB more |
 | A wiped replica votes | Seconds | **22 minutes**, at the 440 MB/s between the two sizes above |
-| A restored outpost pays | Seconds | **37 minutes**, at 265 MB/s |
+| A restored outpost pays | Seconds, if it grows no more than with the files above | **37 minutes**, at 265 MB/s |
 | The largest outpost, with 35% | The same | **An hour, and 100 minutes** |
 | The rest is filled in | 1.3 TB at 250 MB/s: 90 minutes | 0.7 TB |
 
