@@ -1,6 +1,6 @@
 # Returns, messages between banks, and requests to pay
 
-A model wrote this. The figures are rough: single runs on three cores of a machine whose load was about 100.
+A model wrote this. The figures are rough: single runs on three cores of a machine that others were loading.
 
 ## Returns
 
@@ -21,11 +21,15 @@ So both ways run `service/clearing`, which makes only the API's calls, with keys
 `TxId` comes before the UETR as the key. A message that is made again often has new UETRs, and then gets `key_reused` and no second payment.
 A message with a mistake gets an error and no `RJCT`, since a mangled copy of a message that was paid must not be called rejected. For the same reason a possible duplicate is `PDNG`.
 
-| Rough | |
-|---|---|
-| 100,000 payments by the command | 5.3 s |
-| 10,000 by one call, in JSON | 3.9 s |
-| 300 returns found by end-to-end id, just after those payments | Not done in 20 s. Each makes a search. I didn't find out how much of that was the load, or an index that was still being built |
+| Rough, with three replicas | At a load of about 30 | At about 100, beside 12 more replicas |
+|---|---|---|
+| 100,000 payments by the command | 3.5 s | 5.3 s |
+| 10,000 by one call, in JSON | 0.5 s | 3.9 s |
+| 300 returns by the command, found by end-to-end id | 6.3 s | Not done in 20 s |
+| 100 returns by one call, found by end-to-end id | 4.1 s | |
+| 100 returns by one call, named by their payments' ids | 0.27 s | |
+
+A search for each return is what costs, and returns are made one at a time so that their order decides. That is why a call takes only 100.
 
 Checks of the XML, with schemas from open-source repositories, none of them committed:
 
@@ -45,6 +49,9 @@ Checks of the XML, with schemas from open-source repositories, none of them comm
 | Expiry | No entry. The sender says `expired` once it holds the payer's stream up to that time, and `unconfirmed` until then | An entry at the payer's home would reach feeds. It would also let any sender make another outpost write, and send, an entry for each request |
 | Order | An answer may sort before its request, since it depends on no money of the request's | Stamping it later. One request from an outpost with a promise would put the payer's whole stream weeks ahead |
 | Floods | A limit for each pair of accounts, at the sender's home | A limit at the payer's home can't keep an entry out of the history. Counting only open requests lets a short expiry, or each decline, make room for another |
+
+Roughly, eight Python threads sent 1,000 requests to one holder in 0.65 s, and paid them in 1.2 s. Listing 25 took 4 ms, and all 1,000 took 59 ms.
+Once they were paid, the empty list of open ones still took 36 ms, since a request stays in the calendar's list until it expires.
 
 The limit doesn't stop a bank from using many accounts. An operator can freeze those.
 

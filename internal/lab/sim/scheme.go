@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/holding"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
@@ -50,7 +51,11 @@ func (w *World) askForMoney(home entry.Outpost, add func(ledger.Request)) {
 		r.To, r.Amount = lately(w, w.opened), 1
 	}
 	r.Release = ledger.ReleaseAfter(w.Net.Mission(ms + w.upTo(pick(w.Sim, 300*ms, 5*time.Second, time.Minute))))
-	for n := pick(w.Sim, 1, 1, 1, 1, 1, 1, 1, 8); n > 0 && r.From != r.To; n-- {
+	n := 1
+	if w.rand.IntN(30) == 0 {
+		n = holding.MostUnpaid + 2
+	}
+	for ; n > 0 && r.From != r.To; n-- {
 		add(r)
 	}
 }

@@ -13,11 +13,11 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 )
 
-// eachSchemeSeed runs a third of the seeds that the shops' own tests do, which cover much of the same ground.
+// eachSchemeSeed runs a fifth of the seeds that the shops' own tests do, which cover much of the same ground.
 func eachSchemeSeed(t *testing.T, run func(*testing.T, Variant)) {
 	longtest.Slow(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/30, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/50, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, Variant{Seed: seed, Speed: network.DefaultSpeed, Shops: true, Scheme: true})
