@@ -46,6 +46,23 @@ Every open file now has a guard, since any may leave while it is open. That cost
 - **A lost vault could not be replaced.** The first test on real processes found it. The leader's failure to verify a batch counted as trouble with the archive, so `vault create` saw no good store. The two are now reported apart.
 - Four storms failed because the simulator read the whole history in one call, which no cache of eight extents can serve. Seven later ones did so for its details. On bounded disks it now pages, as a client does.
 
+## Measured
+
+These figures are rough. They are from one run of `bench age --small-files --sizes 3000000,9000000 --payments 1000000 --rate 20 --disk "128 MiB"`, on three cores of a busy machine, with both stores in folders. Every answer was checked. No run on a quiet machine was made.
+
+| | 3.5 million payments | 10.1 million |
+|---|---|---|
+| Files kept; archived, MB | 84; 34 | 73; 268 |
+| The whole data folder, of which the log, MB | 149; 56 | 143; 60 |
+| A wiped replica votes; has all that it keeps, s | 1.9; 2.2 | 1.1; 1.3 |
+| A restored outpost takes a payment, s | 1.8 | 2.3 |
+| An old key's retry, median and p99, ms | 4.2; 12 | 2.1; 51 |
+| Payments' p99 while files leave; at rest, ms | 2.4; 5.5 | 21; 25 |
+| `verify`; resumed, s | 1.0; 0.1 | 4.6; 2.3 |
+
+The folder stopped growing, but **it was 6 to 11% over its bound of 134 MB**. The log does not shrink with the bound, and took more than its quarter. That is why a real network's least bound is 16 GiB, which no run has reached.
+The resumed `verify` grew, and that was not traced. The p99s mostly show the machine's other load.
+
 ## Limits
 
 - A table of keys can be merged at one replica just before it leaves at another. The vault then keeps only one of the two forms, so the other has one copy, although its keys have at least two. If that copy is lost, the replica that lists it must be replaced. Preventing this needs merges to wait for the log, and was not built.

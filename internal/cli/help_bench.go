@@ -38,6 +38,7 @@ Finality is timed on about 5,000 payments by polling each outpost every 10 wall 
   - PHASE_ms, PHASE_fetched_bytes: from the follower's start until it votes and has caught up, and what it fetched beyond the log.
   - PHASE_ack_p99_ms: payments' latency in that time, while the follower is down, and at rest.
   - stored_bytes, missed_bytes: a replica's history and keys, and their growth while the follower was down.
+  - kept_bytes, archived_bytes, disk_bytes: with --disk, the follower's files, those that have left, and its whole data folder. No bit is flipped then.
   - restore_ms, restore_hot_bytes: from the loss of every disk until a payment is taken, and the files that were read from the vault first.`,
 
 	"bench capacity": `Clients send 100 million payments as fast as they are answered, in batches of 4,000, with 8 batches in flight for each outpost. With --outposts 1 they send 50 million. With --batch 1, 512 clients send 3 million.

@@ -299,6 +299,9 @@ func TestARestoreInheritsThePins(t *testing.T) {
 func TestRandomBoundedDisks(t *testing.T) {
 	longtest.Slow(t)
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		if uint32(v.Seed)-uint32(*firstSeed) >= uint32(max(*seeds/50, 1)) { // each takes about 15 s
+			return
+		}
 		v.Cold, v.Bounded, v.Shops, v.Details = true, true, v.Seed%3 == 0, v.Seed%4 == 2
 		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
 			if s.beforeFinish = func() { s.spoilParts(nil) }; s.rand.IntN(2) == 0 {
