@@ -14,10 +14,13 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/archiving"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/status"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // tightBound is so low that every cold file leaves.
@@ -293,6 +296,35 @@ func TestARestoreInheritsThePins(t *testing.T) {
 			w.finishWhole()
 		})
 	}
+}
+
+// The backup then has the only copy of the old files, and its log still says that they may leave.
+func TestABackupRestoresABoundedOutpostThatHasLostBothStores(t *testing.T) {
+	longtest.Slow(t)
+	w := boundedWorld(t, 9)
+	m := w.Leader(Far)
+	lineage := m.listing().Lineage
+	m.Kill()
+	backup, err := vault.Create(vault.Folder(vfs.NewMem(), backupDir), vault.OwnerOf(w.Net, Far), vault.KindBackup)
+	w.Must(err)
+	_, err = backup.Add(t.Context(), vault.Lineage{ID: lineage}, m.disk, dataDir, true, w.archiveOf(Far))
+	w.Must(err)
+	w.destroy(Far)
+	w.NewVault(Far)
+	w.NewArchive(Far)
+
+	set := copies.Set{FS: m.disk, Home: Far, Scratch: "/scratch", LeavesCold: true, Archive: w.archiveOf(Far)}
+	w.Must(set.AddVault(t.Context(), "monday", backup))
+	choice, err := set.Choose(t.Context())
+	w.Must(err)
+	w.Must(set.Restore(choice, dataDir, m.Slot, w.Net.Outposts[Far].Listed(), ledger.Restore{Life: closing.NewLife(9)}))
+	w.Revive(Far)
+	w.Require(m.listing().Archived == 0, "%d bytes are left in stores that lack them", m.listing().Archived)
+	w.awaitServing(Far)
+	w.Settle(Far)
+	w.requireOldReads(w.Leader(Far))
+	w.awaitLeft("keys/")
+	w.finishWhole()
 }
 
 // TestRandomBoundedDisks adds faults of both stores to those of cold files, while those leave the disks.
