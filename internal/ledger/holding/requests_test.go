@@ -91,6 +91,21 @@ func TestARequestIsAnsweredOnceAndBothSidesSeeHow(t *testing.T) {
 	wantMoney(mars, tenant, OpeningBalance-2*rent+1, 0)
 }
 
+func TestReturnsAndRequestsWaitUntilEveryOutpostReadsThem(t *testing.T) {
+	mars := NewOutpost(t, Mars)
+	mars.Step(ledger.Step{CommonFormat: ledger.Format6})
+	sale := mars.Pay(customer, shop, 5).ID(Mars)
+	Want(t, "a refund", mars.Request(refund(sale, customer, 1)).Outcome, ledger.Accepted)
+	for _, r := range []ledger.Request{giveBack(sale, customer, 1), ask(shop, tenant, Day), honour(sale, shop), decline(sale, shop)} {
+		r.Key = "early"
+		p, err := ledger.Prepare(&ledger.Batch{Requests: []ledger.Request{r}}, Mars)
+		Must(t, err)
+		p.Done = func() {}
+		mars.Commit(ledger.Proposals{p}.Command(mars.Writes, mars.Clock), ledger.Proposals{p})
+		Want(t, "the error", p.Err, ledger.ErrDetailsNotUpgraded)
+	}
+}
+
 func TestOneSenderCannotFloodAHolder(t *testing.T) {
 	for _, sender := range []entry.Account{landlord, shop} {
 		all := NewFoundedOutposts(t)
