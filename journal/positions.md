@@ -36,4 +36,18 @@ So a position is defined as the sum of what each entry did, and is reached from 
 
 ## Measured
 
-Pending the bench box.
+These figures are rough: one run, with the whole network on three cores of a busy machine. No quiet machine has timed them yet, so the manual has none.
+
+    go test ./internal/cli -run - -bench Scheme -benchtime 1x -accounts 2860000 -payments 1000000
+
+The bank had 1,001,000 accounts. Each time includes the command's start.
+
+| Command | Seconds |
+|---|---|
+| `settlement --banks`, for the whole history and for a period | 0.69 and 0.56 |
+| The same with the cache deleted | **2.03**, against a target of 2 |
+| `statement --all-accounts --json`, for a period and for the same entries as a day | 6.6 and 5.7 |
+| One account's camt.053, for a period and for a day | 0.14 and 0.13 |
+
+That history had only 3.9 million entries. Stored balances lie 32 entries apart for each account, so at this size a replica with no cache may have to decode 90 million for its first position.
+The cost to payments was not measured. Their path has no new work, but once a network has a bank, each replica decodes every final entry once more in the background.
