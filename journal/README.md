@@ -133,6 +133,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [catch-up-small-steps](catch-up-small-steps.md): What millions of accounts gained before their rows are redesigned.
 - [overlap](overlap.md): Several deliveries in flight, decoding once, and why blocks behind a hole still wait.
 - [one-row](one-row.md): Moves and credits are added to the rows in place, apart from the apply loop.
+- [catch-up-floors](catch-up-floors.md): One account goes ahead of its shard, groups come in order of stamp, and what each benchmark's miss is made of.
 - [requests-first](requests-first.md): Putting requests ahead of background work, which was not kept.
 - [wake-ups](wake-ups.md): What an acknowledgement costs.
 - [three-passes](three-passes.md): A batch is applied in three passes.

@@ -134,6 +134,8 @@ Totals beyond 64 bits and false advices were checked only by reading and by the 
 
 ## What is left
 
+[A later entry](catch-up-floors.md) deals with the openings, the wait for a shard and the 80 bytes.
+
 - **These still work account by account on the apply loop:** other outposts' openings, withdrawing advices in a closing, and a chunk's news for accounts that have later credits or a withdrawn advice. So does all of a step before format 7.
 - A command waits for a shard for each account that it names, at 30 to 150 µs each. A batch of thousands that comes straight after a step does much of that step's installing.
 - An author's totals are still written whole in each snapshot, and a receiver's are all checked in each.

@@ -135,3 +135,27 @@ Mars's leader handed over as sick at minute 35. Earth-1's leader was killed at m
 
 Mars's busiest replica used 3.2 of its 8 cores. Making final took 43% of the catch-up, taking in 35%, and snapshots 33%, side by side. The p99 of acknowledgements was 3,678 ms before accounts had one row.
 Ceres held the dark phase's payments within a light time of its end, so its late start above was probably the test bed's.
+
+## Three benchmarks, stage by stage
+
+These are one verified run each of 78b03f34, on 32 cores. **The host withheld a fifth of the CPU time that the last two asked for, so their times say little of the code.**
+[The floors](catch-up-floors.md) explains each miss, and what became of the suspicion above.
+
+| `bench conjunction` | `--wages 3000000 --payments 20000000 --replicas 1 --outposts 4` | `--accounts 20000000 --replicas 1 --payments 100000000` | `--payments 100000000` |
+|---|---|---|---|
+| CPU withheld; used, s | 59; 1,633 | 1,023; 4,951 | 1,234; 5,206 |
+| Catch-up; its floor, minutes | 39.4; 27.1 | 79.6; 55.4 | 74.5; 50.4 |
+| Mars's intake began in earnest, minute | 37 | 49 | 48 |
+| Its entries a second from then on, millions | 5 | 2.9 | 3.0 |
+| Earth held all of Mars's entries, minute | 26 | 44 | 37 |
+| Ceres's finality began; ended | | 61; 79 | 51; 66 |
+| Share of the time: light | 0.56 | | 0.30 |
+| Waiting for the link | 0.24 | | 0.24 |
+| Committing; applying steps | 0.03; 0.01 | | 0.03; 0.02 |
+| Working, of which taking in; making final | 0.17; 0.15; 0.06 | | 0.43; 0.39; 0.33 |
+| Snapshots, beside those | 0.08 | | 0.13 |
+| Commands beyond 2 ms | 0.002 | | 0.053 |
+| Acknowledgements: median; p99; longest, ms | 1.9; 12.6; 66 | 6.8; 47; 135 | 17; 2,863; 3,017 |
+
+The second run printed no shares, and we don't know why. From minute 40 to 66 Mars's leader used 113 CPU seconds there:
+25 for making final and installing, 11 for taking in, 7 each for sealing and snapshots, 17 for the links and 5 for the vault.
