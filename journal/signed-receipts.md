@@ -13,13 +13,11 @@ The signing key must be certified by the admin key, which no replica holds.
 
 | Option | Cost |
 |---|---|
-| Derive a new Ed25519 key for each generation, with a new certificate | A replica can derive the key, and can't make its certificate. So every folder of the last release needs `certs renew` and a copy of new secrets, on five sites, before anything is signed. Cards have a fixed size in notices, so the certificate needs a format of its own |
+| **Derive a new Ed25519 key for each generation, with a new certificate** | A replica can derive the key, and can't make its certificate. So an upgraded outpost needs one `keys rotate` before it signs. Cards have a fixed size in notices, so the certificate needs a format of its own |
 | Sign with the replica's TLS key | It is of one replica, lasts two years, and is certified by a root that `--now` replaces. A checker would need every replica's chain |
-| **Sign with the generation's X25519 key, by XEdDSA** | One key has two uses, and we carry 25 lines of signing on `filippo.io/edwards25519` |
+| Sign with the generation's X25519 key, by XEdDSA | One key has two uses, and we carry 25 lines of signing on `filippo.io/edwards25519` |
 
-I chose the last. Every card already certifies that key, every folder has every founder's first card, and an upgraded network signs with no step at all.
-The output is plain Ed25519: Go's `crypto/ed25519` and npm's `jose` both check it in the tests. XEdDSA is Signal's scheme for this very pair of uses, and a link's secret is only ever used through HKDF.
-I checked the steps against public quotations of its specification, and not against the specification itself or its vectors. A cryptographer should read `keyring/signing.go`.
+The first version (cb1ac414) chose the last, since an upgraded network then signed with no step at all. [The review](#review) replaced it with the first.
 
 The JWS is made and parsed by `golang-jwt`, which tokens use already. `go-jose` would have added a type for a JWK, and a second JOSE library.
 
@@ -41,7 +39,7 @@ Cards cross only between the two ends of a link. With those alone, Ceres would f
 |---|---|
 | Ask every outpost, and merge | Nobody can reach them all. The command still merges those that it can |
 | An entry in the history | It would place the limit exactly. But a card is longer than a memo, and every reader of the history would meet a new kind |
-| **A list in the ledger, passed on in statuses** | It costs 5 bytes a status once any outpost has rotated or joined, and about 170 more while two lists differ, as in a blackout |
+| **A list in the ledger, passed on in statuses** | It costs 5 bytes a status once any outpost has rotated or joined, and about 270 more while two lists differ, as in a blackout |
 
 A network that never changes keys has an empty list, so its log, digests and datagrams are as they were.
 
@@ -74,3 +72,25 @@ I did not time payments beside a crowd that asks for receipts. Each call is char
 - A limit has no signature of its own. It is as trustworthy as the outposts and the connection that gave the file.
 - A first keys file trusts its source for the admin keys. Later runs refuse another.
 - After a restore of several outposts at once, a kept payment's position can change, and only `verify` shows that.
+
+## Review
+
+Another model reviewed this, and made these changes.
+
+**Our own signature code is gone.** Each generation derives an Ed25519 key, `crypto/ed25519` signs with it, and the admin key certifies it in a warrant. The first version thought that this took new files at every site. But `keys rotate` already brings new keys over the API, with no restart and in a blackout.
+
+A warrant lies beside its card, and doesn't replace it in the list. A card with no warrant, as the last release made them, must still end stolen keys everywhere.
+A keys file learns of an ending only from a later key. So a replica that has warrants refuses keys that have none.
+
+**A retired outpost's last key had no limit.** Nobody can rotate it, and its disks are the likeliest to be thrown away. With Ceres's folder I signed for a payment from Mars to Earth that was made after Ceres had retired, and `receipt verify` said "Verified".
+A leaver now signs nothing after its last entry, and the keys file has that entry's date. Every outpost holds the entry, so nothing new is passed on. Limits on ids would have needed a report from every survivor, and a forger could use an old id instead.
+The keys of a newcomer that has not joined are left out for the same reason.
+
+**A `secrets.toml` that was cut off at the end of a line passed as whole.** The scrub's test cut it in half, and had always hit the middle of a line until warrants made it longer. The replica then forgot its neighbours' admin keys. The test now cuts at every line.
+
+| Stated limit | Verdict |
+|---|---|
+| A disk from before a plain rotation can forge earlier dates | It stays. That follows from receipts outlasting a rotation, and `verify --receipts` finds such a forgery |
+| Limits are unsigned | It stays. They come over the same TLS connection as a first file's admin keys |
+| A stock library leaves three checks | It stays, since JOSE has no place for them. The manual now says that any outpost can sign for any payment, and its example names the signer |
+| A lone outpost with no vault never signs | The refusal is right. It said "ask again later", and now says at once that a vault is needed |

@@ -22,6 +22,8 @@ type Keys struct {
 	Network string `json:"network"`
 	// Restores has the first id after each restore of any outpost, oldest first. That outpost's earlier ids from the same number on are void.
 	Restores []string `json:"restores"`
+	// Retired has the time of each leaver's last entry. Nobody changes its keys after that, so they vouch for nothing later.
+	Retired map[string]time.Time `json:"retired,omitempty"`
 	// Keys are in the order of their outposts' names, and then of generations. None has been ended.
 	Keys []Key `json:"keys"`
 }
@@ -36,8 +38,9 @@ type Key struct {
 	Public    string `json:"x"`
 
 	Outpost string `json:"outpost"`
-	// Card is the key's certificate, which the outpost's admin key has signed.
-	Card keyring.Card `json:"card"`
+	// Card names the outpost's admin key, and ends earlier keys. Warrant is that admin key's signature on this key.
+	Card    keyring.Card    `json:"card"`
+	Warrant keyring.Warrant `json:"warrant"`
 	// Until is set once the key has been replaced.
 	Until *Limit `json:"until,omitempty"`
 }
@@ -54,9 +57,9 @@ func keyID(outpost string, generation uint32) string {
 	return fmt.Sprintf("%s/%d", outpost, generation)
 }
 
-// NewKey gives the key that a card certifies.
-func NewKey(outpost string, card keyring.Card, until *Limit) Key {
-	return Key{keyID(outpost, uint32(card.Generation)), "OKP", "Ed25519", algorithm, "sig", base64.RawURLEncoding.EncodeToString(card.SigningKey()), outpost, card, until}
+// NewKey gives the key that a warrant certifies.
+func NewKey(outpost string, card keyring.Card, warrant keyring.Warrant, until *Limit) Key {
+	return Key{keyID(outpost, uint32(card.Generation)), "OKP", "Ed25519", algorithm, "sig", base64.RawURLEncoding.EncodeToString(warrant.Key[:]), outpost, card, warrant, until}
 }
 
 // ParseKeys reads a keys file. It checks that one admin key has certified all the keys of each outpost.
@@ -66,7 +69,7 @@ func ParseKeys(text []byte) (*Keys, error) {
 		return nil, errors.New("it is not a file of keys as `meridian receipt keys` writes one, or is damaged")
 	}
 	for _, key := range file.Keys {
-		if key != NewKey(key.Outpost, key.Card, key.Until) || !key.Card.Genuine(file.Network, key.Outpost) {
+		if key != NewKey(key.Outpost, key.Card, key.Warrant, key.Until) || !key.Card.Genuine(file.Network, key.Outpost) || !key.Warrant.Genuine(file.Network, key.Outpost, key.Card) {
 			return nil, fmt.Errorf("the key %q doesn't match its certificate", key.ID)
 		}
 	}
@@ -101,8 +104,21 @@ func (k *Keys) Merge(other *Keys) error {
 		}
 		merged = append(slices.DeleteFunc(merged, func(old Key) bool { return old.Outpost == key.Outpost && old.Card.Generation < key.Card.Oldest }), key)
 	}
+	for outpost, at := range other.Retired {
+		k.Retire(outpost, at)
+	}
 	k.Restores, k.Keys = append([]string{}, long...), merged
 	return nil
+}
+
+// Retire notes an outpost's last entry. Only a restore can give it two, and then the later counts.
+func (k *Keys) Retire(outpost string, at time.Time) {
+	if k.Retired == nil {
+		k.Retired = map[string]time.Time{}
+	}
+	if at.After(k.Retired[outpost]) {
+		k.Retired[outpost] = at
+	}
 }
 
 // or is the further of two limits, or the only one.

@@ -9,6 +9,7 @@ package receipt
 
 import (
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -145,7 +146,7 @@ func (k *Keys) verify(jws string) (*Receipt, error) {
 		if key, missing = k.find(r.Outpost, id); missing != nil {
 			return nil, missing
 		}
-		return key.Card.SigningKey(), nil
+		return ed25519.PublicKey(key.Warrant.Key[:]), nil
 	})
 	switch {
 	case missing != nil:
@@ -159,7 +160,7 @@ func (k *Keys) verify(jws string) (*Receipt, error) {
 	return r, nil
 }
 
-// checkReach applies the restores, and the limit of a key that has been replaced.
+// checkReach applies the restores, and the limits of a key that has been replaced or whose outpost has left.
 func (k *Keys) checkReach(r *Receipt, key *Key) error {
 	var paid id
 	if r.ID != "" {
@@ -174,6 +175,9 @@ func (k *Keys) checkReach(r *Receipt, key *Key) error {
 		default:
 			return fmt.Errorf("%s is from a restore of %s that the keys don't list; get them again", r.ID, paid.outpost)
 		}
+	}
+	if last, left := k.Retired[key.Outpost]; left && (r.SignedAt.After(last) || r.AcceptedAt.After(last)) {
+		return fmt.Errorf("%s had retired before what it speaks of, so it can't vouch for that", key.Outpost)
 	}
 	if u := key.Until; u != nil && (r.SignedAt.After(u.Time) || r.AcceptedAt.After(u.Time) || r.Position > u.Position || paid.number > u.Entries[paid.outpost]) {
 		return fmt.Errorf("the key %s had been replaced before what it speaks of, so it can't vouch for that", key.ID)

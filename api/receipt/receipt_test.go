@@ -3,6 +3,7 @@ package receipt
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -18,10 +19,14 @@ var (
 	limit = &Limit{Time: noon, Position: 50, Entries: map[string]uint64{"mars": 20, "earth-1": 30}}
 )
 
+func keyOf(a *keyring.Admin, g, oldest keyring.Generation, until *Limit) Key {
+	return NewKey(a.Outpost, a.Card(g, oldest), a.Warrant(g), until)
+}
+
 // file has an ended key (mars/0), a replaced one and one in use. Mars has been restored twice, and the second time further back.
 func file() *Keys {
 	return &Keys{Network: "n", Restores: []string{"mars-15.0000000a", "mars-10.0000000b"}, Keys: []Key{
-		NewKey("earth-1", earth.Card(0, 0), nil), NewKey("mars", mars.Card(1, 1), limit), NewKey("mars", mars.Card(2, 1), nil),
+		keyOf(earth, 0, 0, nil), keyOf(mars, 1, 1, limit), keyOf(mars, 2, 1, nil),
 	}}
 }
 
@@ -84,6 +89,22 @@ func TestWhatAKeyMayVouchFor(t *testing.T) {
 	}
 }
 
+func TestALeaverVouchesForNothingAfterItsLastEntry(t *testing.T) {
+	keys, later := file(), noon.Add(time.Nanosecond)
+	for _, last := range []time.Time{noon.Add(-time.Hour), noon, noon.Add(-time.Minute)} {
+		if err := errors.Join(keys.Merge(&Keys{Network: "n", Retired: map[string]time.Time{"mars": last}}), keys.Merge(file())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	signedLater, paidLater := rent(), rent()
+	signedLater.SignedAt, paidLater.AcceptedAt = later, later
+	for _, r := range []Receipt{rent(), signedLater, paidLater} {
+		if _, err := keys.Receipt(signedBy(t, mars, 2, r)); (err == nil) != (r == rent()) {
+			t.Errorf("%+v: got %v", r, err)
+		}
+	}
+}
+
 func TestOnlyAFinalReceiptIsACheckpoint(t *testing.T) {
 	pending, checkpoint := rent(), Receipt{Checkpoint: rent().Checkpoint}
 	pending.State, pending.Position, pending.Hash = "accepted", 0, ""
@@ -110,7 +131,7 @@ func TestNoChangedReceiptIsVerified(t *testing.T) {
 }
 
 func TestAFileOfKeysOnlyMovesForward(t *testing.T) {
-	older := &Keys{Network: "n", Restores: []string{"mars-15.0000000a"}, Keys: []Key{NewKey("mars", mars.Card(0, 0), limit), NewKey("mars", mars.Card(1, 1), nil)}}
+	older := &Keys{Network: "n", Restores: []string{"mars-15.0000000a"}, Keys: []Key{keyOf(mars, 0, 0, limit), keyOf(mars, 1, 1, nil)}}
 	for _, pair := range [][2]*Keys{{file(), older}, {older, file()}} {
 		if err := pair[0].Merge(pair[1]); err != nil || !reflect.DeepEqual(pair[0], file()) {
 			t.Errorf("got %+v and %v", pair[0], err)
@@ -120,7 +141,7 @@ func TestAFileOfKeysOnlyMovesForward(t *testing.T) {
 	for want, change := range map[string]func(*Keys){
 		"two networks":             func(k *Keys) { k.Network = "m" },
 		"different restores":       func(k *Keys) { k.Restores[0] = "mars-15.0000000c" },
-		"two different admin keys": func(k *Keys) { k.Keys = []Key{NewKey("mars", other.Card(5, 5), nil)} },
+		"two different admin keys": func(k *Keys) { k.Keys = []Key{keyOf(other, 5, 5, nil)} },
 	} {
 		keys, second := file(), file()
 		change(second)
@@ -134,7 +155,9 @@ func TestAKeyNeedsItsCertificate(t *testing.T) {
 	for name, change := range map[string]func(*Key){
 		"":                    func(*Key) {},
 		"another key":         func(k *Key) { k.Public = file().Keys[0].Public },
-		"another outpost's":   func(k *Key) { *k = NewKey("mars", earth.Card(2, 0), nil) },
+		"another outpost's":   func(k *Key) { *k = NewKey("mars", earth.Card(2, 0), earth.Warrant(2), nil) },
+		"another's warrant":   func(k *Key) { *k = NewKey("mars", k.Card, earth.Warrant(2), nil) },
+		"an earlier warrant":  func(k *Key) { *k = NewKey("mars", k.Card, mars.Warrant(1), nil) },
 		"a card that changed": func(k *Key) { k.Card.Oldest = 0 },
 	} {
 		keys := file()

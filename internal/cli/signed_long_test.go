@@ -5,6 +5,7 @@ package cli_test
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,7 +36,7 @@ func (o *operator) awaitReceiptKeys(at string, want func(*receipt.Keys) bool) {
 }
 
 // listing takes the ids of all the keys. One that has a limit ends in "<".
-func listing(want string) func(*receipt.Keys) bool {
+func listing(anyOf ...string) func(*receipt.Keys) bool {
 	return func(keys *receipt.Keys) bool {
 		var ids []string
 		for _, k := range keys.Keys {
@@ -43,7 +44,7 @@ func listing(want string) func(*receipt.Keys) bool {
 				ids[len(ids)-1] += "<"
 			}
 		}
-		return strings.Join(ids, " ") == want
+		return slices.Contains(anyOf, strings.Join(ids, " "))
 	}
 }
 
@@ -54,14 +55,14 @@ func (o *operator) requireVerified(files ...string) {
 	}
 }
 
-// resign changes a receipt, and signs it with the key of generation 0 from a replica's folder.
+// resign changes a receipt, and signs it with the newest key in a replica's folder.
 func (o *operator) resign(from, to string, disk *folder.Replica, change func(*receipt.Receipt)) {
 	text, err := os.ReadFile(o.path(from))
 	o.check(err)
 	r, err := receipt.Peek(string(text))
 	o.check(err)
 	change(r)
-	jws, err := r.Sign(0, disk.Keys.View().Signer(0))
+	jws, err := r.Sign(uint32(disk.Keys.View().InUse), disk.Keys.View().Signer(disk.Keys.View().InUse))
 	o.check(err)
 	o.write(to, jws)
 }
@@ -133,6 +134,8 @@ func TestReceiptsAcrossAJoinAMoveAndARetirement(t *testing.T) {
 	o.signedPayment("founder", "mars:1 ceres:1", "ceres", "final")
 	o.run("keys rotate ceres --timeout 2m", 0, "generation 1")
 	o.signedPayment("leaver", "mars:1 ceres:1", "ceres", "final")
+	leaversDisk, err := folder.Load(o.path(".meridian/ceres-1"))
+	o.check(err)
 	o.run("outpost retire ceres --forward-to earth:1 --yes --wait --timeout 5m", 0, "ceres has retired")
 	o.run("outpost add vesta --link earth --delay 1s --rate 2Mbit/s --replicas 1 --wait --timeout 5m", 0, "vesta is a member")
 	o.run("account open vesta --name Ada --balance 50.00", 0, "vesta:1")
@@ -140,6 +143,8 @@ func TestReceiptsAcrossAJoinAMoveAndARetirement(t *testing.T) {
 	o.signedPayment("unmoved", "mars:1 earth:1", "mars", "final")
 	o.awaitReceiptKeys("vesta", listing("ceres/0< ceres/1 earth/0 mars/0 vesta/1"))
 	o.requireVerified("founder", "leaver", "newcomer", "unmoved")
+	o.resign("unmoved", "false", leaversDisk, func(r *receipt.Receipt) { r.Outpost = "ceres" })
+	o.run("receipt verify false --keys keys.json", 1, "had retired")
 
 	o.loseMarsSite()
 	o.run("outpost move mars --beside earth --yes --keep-tokens", 0, "Restored mars")
@@ -149,18 +154,34 @@ func TestReceiptsAcrossAJoinAMoveAndARetirement(t *testing.T) {
 	o.run("verify --checkpoint leaver --receipts moved", 0, "")
 }
 
-// No folder is written again, and no key is changed, for the upgrade's sake.
-func TestANetworkOfThePreviousReleaseSignsOnceItIsUpgraded(t *testing.T) {
+func TestAMoveEndsTheOldSitesReceipts(t *testing.T) {
+	o := newRunbookOn(t, threeOutposts)
+	o.run("receipt keys --out kept.json", 0, "")
+	id := o.signedPayment("unmoved", "mars:1 earth:1", "mars", "final")
+	o.loseMarsSite()
+	o.run("outpost move mars --beside earth --yes", 0, "Restored mars")
+	o.awaitReceiptKeys("ceres", listing("ceres/0 earth/0 mars/21"))
+	o.run("receipt keys --out kept.json --at ceres", 0, "keys ceres/0, earth/0, mars/21.")
+	o.run("receipt verify unmoved --keys kept.json", 1, "has been ended")
+	o.run("receipt get "+id+" --at mars --wait final --timeout 2m --out unmoved", 0, "")
+	o.requireVerified("unmoved")
+}
+
+func TestANetworkOfThePreviousReleaseSignsOnceItIsUpgradedAndRotated(t *testing.T) {
 	u := newUpgrade(t, labtest.PreviousRelease(t))
 	var old struct{ ID string }
 	u.check(json.Unmarshal(u.runInstalled("pay mars:1 ceres:1 1.00 --json --wait final"), &old))
 	u.runInstalled("keys rotate mars --timeout 2m")
 	u.upgradeAll("mars")
+	u.awaitOutput("receipt get "+old.ID+" --at mars", 1, "must run `meridian keys rotate` once")
+	u.awaitOutput("keys rotate mars --key upgrade --timeout 2m", 0, "generation 2")
 	u.signedPayment("mixed", "mars:1 earth:1", "mars", "final")
-	u.awaitReceiptKeys("mars", listing("ceres/0 earth/0 mars/1"))
+	// A rotation's first delivery certifies the generation in use too, and the leader may list that before the second comes.
+	u.awaitReceiptKeys("mars", listing("ceres/0 earth/0 mars/0< mars/2", "ceres/0 earth/0 mars/0< mars/1< mars/2"))
 	u.requireVerified("mixed")
 	u.upgradeAll("earth", "ceres")
+	u.awaitOutput("keys rotate ceres --key upgrade --timeout 2m", 0, "generation 1")
 	u.run("receipt get "+old.ID+" --at ceres --wait final --timeout 2m --out old", 0, "")
-	u.awaitReceiptKeys("ceres", listing("ceres/0 earth/0 mars/0< mars/1"))
+	u.awaitReceiptKeys("ceres", listing("ceres/0< ceres/1 earth/0 mars/0< mars/2", "ceres/0< ceres/1 earth/0 mars/0< mars/1< mars/2"))
 	u.requireVerified("mixed", "old")
 }

@@ -8,6 +8,7 @@ func (r *Replica) Notary() *notary.Notary { return r.notary }
 func newNotary(r *Replica) *notary.Notary {
 	return notary.New(&notary.Config{
 		Home: r.home, Ring: r.keys.ring, Network: r.Addresses, Outposts: r.reporter.Newest, Leading: r.Leading, Commit: r.controller.commit,
-		InVault: func(index uint64) bool { return r.vault.keeper != nil && r.vault.keeper.Has(index) },
+		HasVault: func() bool { return r.vault.keeper != nil },
+		InVault:  func(index uint64) bool { return r.vault.keeper != nil && r.vault.keeper.Has(index) },
 	})
 }

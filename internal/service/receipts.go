@@ -62,11 +62,13 @@ func signOnceSafe[T any](ctx context.Context, s *receiptCalls, wait time.Duratio
 	var last error
 	topic := watch.Account(0) // no account, so only the time wakes it
 	err := s.reading.await(ctx, wait, &topic, func() (done bool, _ error) {
+		var alone bool // no second copy will come
 		signed, last = scan(ctx, s.reading, func(l *ledger.Queries) (T, error) {
 			signed, err := sign(l)
+			alone = errors.Is(err, notary.ErrNoHolder)
 			return signed, refusalToSign(err)
 		})
-		if problem, _ := errors.AsType[*rpc.Problem](last); problem != nil && problem.Reason == api.ReasonOneCopy {
+		if problem, _ := errors.AsType[*rpc.Problem](last); problem != nil && problem.Reason == api.ReasonOneCopy && !alone {
 			if who := callerOf(ctx); who.Waits() {
 				who.WakeBy(time.Now().Add(copyPoll))
 			}
@@ -82,11 +84,11 @@ func signOnceSafe[T any](ctx context.Context, s *receiptCalls, wait time.Duratio
 
 func refusalToSign(err error) error {
 	switch {
-	case errors.Is(err, notary.ErrOneCopy):
+	case errors.Is(err, notary.ErrOneCopy), errors.Is(err, notary.ErrNoHolder):
 		return rpc.Problemf(api.ReasonOneCopy, "%v", err)
 	case errors.Is(err, notary.ErrChanging):
 		return rpc.Problemf(api.ReasonNoMajority, "%v", err)
-	case errors.Is(err, notary.ErrOldFormat), errors.Is(err, notary.ErrNoCard):
+	case errors.Is(err, notary.ErrOldFormat), errors.Is(err, notary.ErrNoWarrant), errors.Is(err, notary.ErrLeft):
 		return rpc.Problemf(api.ReasonRejected, "%v", err)
 	}
 	return err

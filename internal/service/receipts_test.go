@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -12,6 +13,15 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 )
+
+func TestALoneOutpostSaysThatItNeedsAVault(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Outposts: 1, Replicas: 1, Node: rig.Real})
+	_, err := n.Client(0, 0, client.Config{}).GetCheckpoint(rig.Context(t), &api.GetCheckpointRequest{})
+	if client.Reason(err) != api.ReasonOneCopy || !strings.Contains(err.Error(), "must give it a vault") {
+		t.Errorf("got %v", err)
+	}
+}
 
 // There is no vault, so the other outpost is the second holder.
 func TestWhoGetsAReceipt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"crypto/elliptic"
 	"encoding/json"
 	"errors"
-	"maps"
+	"slices"
 )
 
 // Admin makes the generations of one outpost. It belongs on no replica's machine.
@@ -23,6 +23,8 @@ type Admin struct {
 // Founder is how an outpost first knows of another.
 type Founder struct {
 	Card Card `toml:"card"`
+	// Warrant is that of the card's generation.
+	Warrant Warrant `toml:"warrant,omitzero" json:",omitzero"`
 	// Proof convinces the other outpost's replicas of this one's admin key, if their folders are from before format 5 and name none.
 	Proof Secret `toml:"proof,omitzero"`
 }
@@ -34,7 +36,9 @@ type Grant struct {
 	Secrets []Secret `toml:"secrets,omitempty" json:",omitempty"`
 	// InUse is the card to announce, and so the generation to sign with. A later generation is only accepted.
 	InUse Card `toml:"in_use"`
-	// Founders has, by name, the other outposts that this one knew when its admin key was made. After a rotation it has this one too.
+	// Warrants are those of generation 0, InUse and Card. The previous release gave none.
+	Warrants []Warranted `toml:"warrants,omitempty" json:",omitempty"`
+	// Founders has, by name, the other outposts that this one knew when its admin key was made.
 	Founders map[string]Founder `toml:"founders,omitempty" json:",omitempty"`
 }
 
@@ -84,9 +88,8 @@ func (a *Admin) Card(g, oldest Generation) Card {
 // Grant gives a replica the generations up to the newest card's.
 func (a *Admin) Grant(newest, inUse Card) *Grant {
 	grant := &Grant{Card: newest, InUse: inUse, Founders: a.Founders}
-	if newest.Generation > 0 { // receipts of generation 0 outlast its card's place in InUse
-		grant.Founders = map[string]Founder{a.Outpost: {Card: a.Card(0, 0)}}
-		maps.Copy(grant.Founders, a.Founders)
+	for _, c := range slices.Compact([]Card{a.Card(0, 0), inUse, newest}) { // no list has generation 0, and its receipts outlast it
+		grant.Warrants = append(grant.Warrants, Warranted{c, a.Warrant(c.Generation)})
 	}
 	for before := range newest.Generation {
 		grant.Secrets = append(grant.Secrets, a.secret(before+1))
@@ -100,7 +103,7 @@ func (a *Admin) Meet(other *Admin) {
 		a.Founders = map[string]Founder{}
 	}
 	own := [ed25519.PublicKeySize]byte(a.Signer().Public().(ed25519.PublicKey))
-	a.Founders[other.Outpost] = Founder{Card: other.Card(0, 0), Proof: proof(other.First, a.Outpost, own)}
+	a.Founders[other.Outpost] = Founder{Card: other.Card(0, 0), Warrant: other.Warrant(0), Proof: proof(other.First, a.Outpost, own)}
 }
 
 // proof rests on the receiver's first token key, since that is on no disk of the outpost that it vouches for.

@@ -3,8 +3,8 @@
 // # Keys
 //
 // Each outpost has an admin key, which no replica holds. From it come numbered generations of secrets,
-// which the replicas get in a Grant. A generation has a token key and an X25519 key. Its public part is
-// a Card, signed by the admin key, so a stolen disk can't announce a generation.
+// which the replicas get in a Grant. A generation has a token key, an X25519 key and an Ed25519 key for receipts.
+// Its public parts are a Card and a Warrant, signed by the admin key, so a stolen disk can't announce a generation.
 //
 // A link's key is the X25519 agreement of one generation from each end. No secret crosses a link, and
 // any two generations make a key, however often either end has rotated in the dark.

@@ -88,6 +88,8 @@ func (d *draft) check(g *Grant) error {
 		return errors.New("the keys don't match their card")
 	case has != nil && has.Card.Admin != g.Card.Admin:
 		return fmt.Errorf("the keys were not made by the admin key of %s", d.Outpost)
+	case has != nil && len(has.Warrants) > 0 && len(g.Warrants) == 0:
+		return errors.New("an earlier release made the keys, so they can't sign receipts; use this release's `meridian`")
 	case has != nil && has.Card.Generation > g.Card.Generation:
 		return fmt.Errorf("the keys are of generation %d, and the replica has generation %d", g.Card.Generation, has.Card.Generation)
 	}

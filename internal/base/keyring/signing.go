@@ -1,69 +1,80 @@
 package keyring
 
 import (
-	"crypto"
+	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/sha512"
-	"io"
+	"encoding/base64"
+	"errors"
+	"fmt"
 	"slices"
-
-	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 )
 
-// A generation signs receipts with its X25519 key, by Signal's XEdDSA. The result is a plain Ed25519 signature.
-// So every card that an admin key has ever signed certifies a signing key too, and no folder needs a new secret (journal/signed-receipts.md).
-
-// SigningKey is the Ed25519 key that checks what the card's generation signs: the same point, on the Edwards form of the curve.
-func (c Card) SigningKey() ed25519.PublicKey {
-	u, one := must(new(field.Element).SetBytes(c.Exchange[:])), new(field.Element).One()
-	y := new(field.Element).Add(u, one)
-	return y.Multiply(y.Invert(y), new(field.Element).Subtract(u, one)).Bytes()
+// Warrant certifies the key with which one generation signs receipts. It holds no secret.
+// It is apart from the Card, since a card's size is fixed in the notices that the previous release reads.
+type Warrant struct {
+	Key       [ed25519.PublicKeySize]byte
+	Signature [ed25519.SignatureSize]byte
 }
 
-// Signer signs for a generation up to Held.
-func (v *View) Signer(g Generation) crypto.Signer {
-	secret := v.secrets.secret(g).derive("exchange")
-	scalar := must(edwards25519.NewScalar().SetBytesWithClamping(secret[:]))
-	public := new(edwards25519.Point).ScalarBaseMult(scalar).Bytes()
-	if public[31]&0x80 != 0 { // an X25519 key stands for two points, and SigningKey gives the one whose sign is clear
-		public[31] &^= 0x80
-		scalar.Negate(scalar)
+// MarshalText implements encoding.TextMarshaler.
+func (w Warrant) MarshalText() ([]byte, error) {
+	return base64.RawURLEncoding.AppendEncode(nil, encode(nil, w)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (w *Warrant) UnmarshalText(text []byte) error {
+	raw, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if err != nil || !decode(raw, w) {
+		return errors.New("the warrant of a signing key is damaged or cut short")
 	}
-	return signer{scalar, public}
+	return nil
 }
 
-type signer struct {
-	scalar *edwards25519.Scalar
-	public ed25519.PublicKey
+func (w Warrant) signed(network, outpost string, g Generation) []byte {
+	return fmt.Appendf(nil, "meridian warrant %q %q %d %x", network, outpost, g, w.Key)
 }
 
-func (s signer) Public() crypto.PublicKey { return s.public }
-
-// noncePrefix is XEdDSA's. No point is encoded so, which keeps the nonce's hash apart from the challenge's.
-var noncePrefix = append([]byte{0xfe}, slices.Repeat([]byte{0xff}, 31)...)
-
-func (s signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
-	var random [64]byte
-	rand.Read(random[:])
-	nonce := hashToScalar(noncePrefix, s.scalar.Bytes(), message, random[:])
-	point := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
-	challenge := hashToScalar(point, s.public, message)
-	return append(point, challenge.MultiplyAdd(challenge, s.scalar, nonce).Bytes()...), nil
+// Genuine reports whether the admin key of a card has signed w for that card's generation.
+func (w Warrant) Genuine(network, outpost string, c Card) bool {
+	return ed25519.Verify(c.Admin[:], w.signed(network, outpost, c.Generation), w.Signature[:])
 }
 
-func hashToScalar(parts ...[]byte) *edwards25519.Scalar {
-	sum := sha512.Sum512(slices.Concat(parts...))
-	return must(edwards25519.NewScalar().SetUniformBytes(sum[:]))
+// Warrant certifies generation g's key for receipts.
+func (a *Admin) Warrant(g Generation) (w Warrant) {
+	copy(w.Key[:], a.secret(g).receiptKey().Public().(ed25519.PublicKey))
+	copy(w.Signature[:], ed25519.Sign(a.Signer(), w.signed(a.Network, a.Outpost, g)))
+	return w
+}
+
+func (s Secret) receiptKey() ed25519.PrivateKey {
+	seed := s.derive("receipts")
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// Signer signs the receipts of a generation up to Held.
+func (v *View) Signer(g Generation) ed25519.PrivateKey { return v.secrets.secret(g).receiptKey() }
+
+// Warranted is a card with its generation's warrant. That is zero if it is unknown, or if the previous release made the card.
+type Warranted struct {
+	Card    Card    `toml:"card"`
+	Warrant Warrant `toml:"warrant"`
 }
 
 // Cards gives an outpost's cards from the replica's folder, and the newest that it has heard of. Some may have ended.
-func (v *View) Cards(outpost string) (cards []Card) {
-	if g := v.secrets.Grant; g != nil {
-		if cards = append(cards, g.Founders[outpost].Card); outpost == v.secrets.Outpost {
-			cards = append(cards, g.InUse)
+func (v *View) Cards(outpost string) (cards []Warranted) {
+	newest := Warranted{Card: v.Known[outpost].Newest()}
+	if g := v.secrets.Grant; g != nil && outpost != v.secrets.Outpost {
+		cards = append(cards, Warranted{g.Founders[outpost].Card, g.Founders[outpost].Warrant})
+	} else if g != nil {
+		cards = append(cards, Warranted{Card: g.InUse})
+		for _, own := range g.Warrants {
+			switch own.Card.Generation {
+			case newest.Card.Generation:
+				newest = Warranted{Card: cmp.Or(newest.Card, own.Card), Warrant: own.Warrant}
+			case 0, g.InUse.Generation: // any other has only been offered
+				cards = append(cards, own)
+			}
 		}
 	}
-	return slices.DeleteFunc(append(cards, v.Known[outpost].Newest()), func(c Card) bool { return c == Card{} })
+	return slices.DeleteFunc(append(cards, newest), func(c Warranted) bool { return c.Card == Card{} })
 }

@@ -39,7 +39,7 @@ func (n News) Append(dst []byte) []byte {
 }
 
 func (r Record) append(dst []byte) []byte {
-	dst, _ = binary.Append(wire.Uint(dst, r.Outpost), binary.LittleEndian, r.Card) // its size is fixed
+	dst, _ = binary.Append(wire.Uint(dst, r.Outpost), binary.LittleEndian, keyring.Warranted{Card: r.Card, Warrant: r.Warrant}) // its size is fixed
 	dst = wire.Uint(wire.Uint(wire.Int(dst, r.Before.Reading), r.Before.Position), len(r.Before.Entries))
 	for _, count := range r.Before.Entries {
 		dst = wire.Uint(dst, count)
@@ -55,6 +55,7 @@ func ReadNews(r *wire.Reader) (n News) {
 	}
 	n.Record = &Record{Outpost: entry.Outpost(r.Below(entry.MaxOutposts))}
 	_, _ = binary.Decode(r.Fixed(binary.Size(keyring.Card{})), binary.LittleEndian, &n.Record.Card)
+	_, _ = binary.Decode(r.Fixed(binary.Size(keyring.Warrant{})), binary.LittleEndian, &n.Record.Warrant)
 	n.Record.Before = Reach{Reading: entry.Time(r.Int()), Position: entry.Position(r.Uint())}
 	for range r.Below(entry.MaxOutposts + 1) {
 		n.Record.Before.Entries = append(n.Record.Before.Entries, entry.Number(r.Uint()))

@@ -16,13 +16,15 @@ import (
 	"meridian.example/meridian/internal/ledger/part"
 )
 
-// Part is the ledger's part. Its command adds records, whose cards the leader has checked.
+// Part is the ledger's part. Its command adds records, whose cards and warrants the leader has checked.
 var Part = part.Define[State, List]("signers")
 
 // Record is one generation of an outpost's keys.
 type Record struct {
 	Outpost entry.Outpost
 	Card    keyring.Card
+	// Warrant is zero for a generation that the previous release made, which signs nothing.
+	Warrant keyring.Warrant `json:",omitzero"`
 	// Before is how far the outpost had come once it had stopped signing with earlier generations. It is zero until the outpost has said so.
 	Before Reach `json:",omitzero"`
 }
@@ -86,8 +88,8 @@ func (l List) With(r Record) (_ List, changed bool) {
 		if has.Card.Oldest >= r.Card.Oldest { // two admin folders can sign one generation, and the stricter counts
 			r.Card = has.Card
 		}
-		r.Before, after = r.Before.or(has.Before), l[i+1:]
-		if r.Card == has.Card && r.Before.Reading == has.Before.Reading && r.Before.Position == has.Before.Position && slices.Equal(r.Before.Entries, has.Before.Entries) {
+		r.Warrant, r.Before, after = cmp.Or(has.Warrant, r.Warrant), r.Before.or(has.Before), l[i+1:]
+		if r.Card == has.Card && r.Warrant == has.Warrant && r.Before.Reading == has.Before.Reading && r.Before.Position == has.Before.Position && slices.Equal(r.Before.Entries, has.Before.Entries) {
 			return l, false
 		}
 	}

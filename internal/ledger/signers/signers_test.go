@@ -16,6 +16,9 @@ func someRecord(t *rapid.T) Record {
 	small := rapid.IntRange(1, 4)
 	r := Record{Outpost: entry.Outpost(small.Draw(t, "outpost") % 2), Card: keyring.Card{Generation: keyring.Generation(small.Draw(t, "generation"))}}
 	r.Card.Oldest = keyring.Generation(rapid.IntRange(0, int(r.Card.Generation)).Draw(t, "oldest"))
+	if rapid.Bool().Draw(t, "warranted") {
+		r.Warrant.Key[0] = byte(r.Card.Generation)
+	}
 	for range rapid.IntRange(0, 2).Draw(t, "streams") {
 		r.Before = Reach{entry.Time(small.Draw(t, "reading")), entry.Position(small.Draw(t, "position")), append(r.Before.Entries, entry.Number(small.Draw(t, "count")))}
 	}

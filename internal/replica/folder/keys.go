@@ -39,6 +39,11 @@ func (r *Replica) openRing() (err error) {
 			return fmt.Errorf("it has no key for the link %s, which the network file lists; `meridian certs renew` writes a file that has it", n.FormatLink(l.ID()))
 		}
 	}
+	for _, far := range n.Names()[:n.Founders()] { // they come last in the file, and every admin folder knows them all
+		if g := secrets.Grant; g != nil && far != secrets.Outpost && g.Founders[far].Proof == (keyring.Secret{}) {
+			return fmt.Errorf("it is cut short, and lacks the keys of %s; `meridian certs renew` writes a whole file", far)
+		}
+	}
 	if r.Keys, err = keyring.New(secrets); err != nil {
 		return err
 	}

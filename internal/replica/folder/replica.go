@@ -93,7 +93,7 @@ func loadSettings(dir string) (*Replica, error) {
 func readSecrets(dir string) (secrets replicaSecrets, err error) {
 	err = ReadTOML(filepath.Join(dir, secretsFile), &secrets)
 	if errors.Is(err, os.ErrNotExist) || err == nil && secrets.Outpost == "" {
-		err = fmt.Errorf("%s is %w; point --dir at one that `meridian init` wrote, such as mars-1", dir, ErrNotReplica)
+		err = fmt.Errorf("%s is %w; point --dir at one that `meridian init` wrote, such as mars-1, with its whole %s", dir, ErrNotReplica, secretsFile)
 	}
 	return secrets, err
 }

@@ -50,7 +50,7 @@ func (a *Admin) grantingKeys(home entry.Outpost) (*keyring.Admin, error) {
 			return nil, err
 		}
 		if founder, met := keys.Founders[a.Network.Name(far)]; met && last.Oldest > 0 {
-			founder.Card = a.signerAt(far).Card(last.Oldest, last.Oldest)
+			founder.Card, founder.Warrant = a.signerAt(far).Card(last.Oldest, last.Oldest), a.signerAt(far).Warrant(last.Oldest)
 			keys.Founders[a.Network.Name(far)] = founder
 		}
 	}

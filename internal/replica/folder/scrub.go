@@ -54,7 +54,8 @@ func (r *Replica) rereadSecrets() error {
 	if err != nil {
 		return err
 	}
-	same := next.Name() == r.Name() && next.secrets.TokenKey == r.secrets.TokenKey && next.Keys.View().Held >= r.Keys.View().Held
+	same := next.Name() == r.Name() && next.secrets.TokenKey == r.secrets.TokenKey && next.Keys.View().Held >= r.Keys.View().Held &&
+		(next.secrets.Keys != nil || r.secrets.Keys == nil)
 	for id, was := range r.secrets.LinkKeys {
 		if now, listed := next.secrets.LinkKeys[id]; listed && now != was {
 			same = false

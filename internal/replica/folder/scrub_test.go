@@ -37,6 +37,12 @@ func TestScrubFindsWhatWouldStopTheNextStart(t *testing.T) {
 	for _, name := range []string{openingsFile, secretsFile, NetworkFile, CAFile, CertFile} {
 		expect(name, cutInHalf)
 	}
+	secrets := must(os.ReadFile(filepath.Join(r.Dir, secretsFile)))
+	for end, c := range secrets[:len(secrets)-1] {
+		if c == '\n' { // what is left is sound TOML
+			expect(secretsFile, func(data []byte) []byte { return data[:end+1] })
+		}
+	}
 	expect(secretsFile, func(data []byte) []byte {
 		return bytes.Replace(data, hex.AppendEncode(nil, r.secrets.TokenKey[:]), bytes.Repeat([]byte("0"), 64), 1)
 	})

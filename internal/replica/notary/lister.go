@@ -73,14 +73,14 @@ func reachOf(s *ledger.Summary) signers.Reach {
 // cardsOf gives the cards that a replica has apart from the ledger.
 func cardsOf(keys *keyring.View, net *network.Network) (records signers.List) {
 	for o, name := range net.Names() {
-		for _, card := range keys.Cards(name) {
-			records = append(records, signers.Record{Outpost: entry.Outpost(o), Card: card})
+		for _, c := range keys.Cards(name) {
+			records = append(records, signers.Record{Outpost: entry.Outpost(o), Card: c.Card, Warrant: c.Warrant})
 		}
 	}
 	return records
 }
 
-// certified reports whether a record's card is by its outpost's admin key. A folder from before format 5 names none, and believes the first.
+// certified reports whether a record's card and any warrant are by its outpost's admin key. A folder from before format 5 names none, and believes the first.
 func (k *lister) certified(list signers.List, net *network.Network, r signers.Record) bool {
 	if int(r.Outpost) >= len(net.Outposts) || r.Card.Generation == 0 {
 		return false
@@ -88,9 +88,10 @@ func (k *lister) certified(list signers.List, net *network.Network, r signers.Re
 	name := net.Name(r.Outpost)
 	known := k.Ring.View().Cards(name)
 	if own := list.Of(r.Outpost); len(own) > 0 {
-		known = append(known, own[0].Card)
+		known = append(known, keyring.Warranted{Card: own[0].Card})
 	}
-	return (len(known) == 0 || known[0].Admin == r.Card.Admin) && r.Card.Genuine(net.ID, name)
+	return (len(known) == 0 || known[0].Card.Admin == r.Card.Admin) && r.Card.Genuine(net.ID, name) &&
+		(r.Warrant == keyring.Warrant{} || r.Warrant.Genuine(net.ID, name, r.Card))
 }
 
 // tell gives a record in each status for as long as some outpost's list differs. Half the time that is some outpost's newest, which may end a stolen key.
@@ -112,19 +113,27 @@ func (k *lister) tell(list signers.List, peers []status.Outpost, retired entry.O
 
 // Keys gives the keys file, as far as this outpost knows it.
 func (n *Notary) Keys(l *ledger.Queries) (*receipt.Keys, error) {
-	list, net := listIn(l), n.Network()
+	list, net, at := listIn(l), n.Network(), l.Summary()
 	for _, r := range cardsOf(n.Ring.View(), net) {
 		list, _ = list.With(r)
 	}
 	file := &receipt.Keys{Network: net.ID, Restores: []string{}, Keys: []receipt.Key{}}
-	for _, first := range l.Summary().Closings.FirstIDs() {
+	for _, first := range at.Closings.FirstIDs() {
 		file.Restores = append(file.Restores, net.FormatID(first))
 	}
 	names := net.Names()
 	for o, name := range names {
+		if at.Roster.Vacant.Has(entry.Outpost(o)) { // it signs nothing before it joins, and it may never join
+			continue
+		} else if last := at.Roster.First(entry.Last, entry.Outpost(o)); last != nil {
+			file.Retire(name, last.Date.UTC())
+		}
 		var until *receipt.Limit
 		for _, r := range slices.Backward(list.Of(entry.Outpost(o))) {
-			if file.Keys = append(file.Keys, receipt.NewKey(name, r.Card, until)); r.Before.Known() {
+			if r.Warrant != (keyring.Warrant{}) {
+				file.Keys = append(file.Keys, receipt.NewKey(name, r.Card, r.Warrant, until))
+			}
+			if r.Before.Known() {
 				until = &receipt.Limit{Time: r.Before.Reading.UTC(), Position: uint64(r.Before.Position), Entries: map[string]uint64{}}
 				for stream, count := range r.Before.Entries[:min(len(r.Before.Entries), len(names))] {
 					until.Entries[names[stream]] = uint64(count)

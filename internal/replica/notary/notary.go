@@ -8,6 +8,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/receipt"
@@ -24,7 +25,9 @@ var (
 	ErrOneCopy   = errors.New("neither the vault nor another outpost is known to have that yet, so a restore could lose it; ask again later")
 	ErrChanging  = errors.New("the outpost is changing its keys, or this replica lacks the new ones; ask again")
 	ErrOldFormat = errors.New("receipts are signed once every replica of the outpost runs this release")
-	ErrNoCard    = errors.New("this replica's folder has no certified key; an operator must run `meridian certs renew`, and copy the new secrets.toml to it")
+	ErrNoWarrant = errors.New("this outpost's keys are from before it signed receipts; an operator must run `meridian keys rotate` once")
+	ErrLeft      = errors.New("this outpost has retired, and signs nothing more; ask another")
+	ErrNoHolder  = errors.New("this outpost has no vault and no other outpost to hold a second copy, so it signs nothing; an operator must give it a vault")
 )
 
 // Config is what a Notary needs of its replica.
@@ -36,9 +39,10 @@ type Config struct {
 	// Outposts gives the newest status of each.
 	Outposts func() []status.Outpost
 	// InVault reports whether a restore from the vault would have the command at an index.
-	InVault func(index uint64) bool
-	Leading func() bool
-	Commit  func(ledger.Control, func(error))
+	InVault  func(index uint64) bool
+	HasVault func() bool
+	Leading  func() bool
+	Commit   func(ledger.Control, func(error))
 }
 
 // Notary is safe for concurrent use, except that one loop must call Keep.
@@ -133,14 +137,24 @@ func (a *act) covers(row *ledger.Row) bool {
 // begin takes the summary before it chooses the key. So the summary is no later than the command that replaces that key.
 func (n *Notary) begin(l *ledger.Queries, stream entry.Outpost) (*act, error) {
 	at, net, keys := l.Summary(), n.Network(), n.Ring.View()
-	generation := listIn(l).Of(n.Home).Last().Card.Generation
+	listed := listIn(l).Of(n.Home).Last()
+	generation := listed.Card.Generation
+	inFolder := func(g keyring.Generation) bool {
+		return slices.ContainsFunc(keys.Cards(net.Name(n.Home)), func(c keyring.Warranted) bool { return c.Card.Generation == g && c.Warrant != keyring.Warrant{} })
+	}
 	switch {
 	case l.Format() < ledger.Format7:
 		return nil, ErrOldFormat
-	case keys.AdminKey() == nil:
-		return nil, ErrNoCard
+	case at.Roster.Left.Has(n.Home): // the date of its last entry is its keys' limit
+		return nil, ErrLeft
 	case generation < keys.InUse || generation > keys.Held:
 		return nil, ErrChanging
+	case listed.Warrant == keyring.Warrant{} && !inFolder(generation):
+		return nil, ErrNoWarrant
+	case listed.Warrant == keyring.Warrant{} && generation > 0:
+		return nil, ErrChanging
+	case !n.HasVault() && net.Active() == 1<<n.Home:
+		return nil, ErrNoHolder
 	}
 	head := receipt.Checkpoint{Network: net.ID, Outpost: net.Name(n.Home), SignedAt: at.Reading.UTC()}
 	return &act{at, n.copies.safe(at, stream), head, generation, keys.Signer(generation)}, nil
