@@ -99,7 +99,7 @@ func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*
 			return nil
 		}
 		r.Rest = rest
-		g := &sentGroup{Group: policy.Group{Lacks: name.Shards, Inherited: true}, cell: name.Cell, taken: true, layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
+		g := &sentGroup{Group: policy.Group{Lacks: name.Shards}, cell: name.Cell, taken: true, layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 			f := &policy.Flight{Shards: int(r.Below(math.MaxInt32))}
 			f.End = written - seconds()

@@ -23,9 +23,7 @@ func (l *Link) extra(groups []*Group, now time.Duration) (best Choice) {
 		needs := max(need(g, l.Reported, barely, true), need(g, g.sentFor, barely, true)) // shards that left for a worse link are not plenty
 		surplus := g.Counted(l.Dark) - needs
 		safety := surplus / needs
-		if surplus > 0 && g.Inherited && g.extraAt == 0 {
-			safety = 0
-		} else if surplus > 0 {
+		if surplus > 0 {
 			safety = g.endurance(surplus, l.Dark, now).Seconds()
 		}
 		if safety < least || safety == least && g.lastAt > groups[best.Group].lastAt {

@@ -25,8 +25,6 @@ type Group struct {
 	Urgent bool
 	// Fresh groups have live entries. They get Repeats, and neither laps nor extras.
 	Fresh bool
-	// Inherited groups have an earlier leader's flights. Those were merged, which hides how short an outage could take them.
-	Inherited bool
 	// Joined starts at 1 for a group that replaces smaller ones in a lap, and so loses what had arrived of those.
 	// It is the share of a copy that is still due to make up for that.
 	Joined float64
