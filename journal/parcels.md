@@ -56,5 +56,6 @@ The ledger's parcels take about 24 bytes a payment, so real ones should come soo
 
 ## What is left
 
-- Parcels use one link. With both of Mars's links lit, each carries only the routes whose path it is on.
+- New parcels use one lit path. While none is lit they go to every outpost with a link to the destination, since a mute Mars on Ceres's link got none of Earth's.
+  So Ceres and earth-2 now carry them through a conjunction too. In that case's small test all come within 3.5 hours, where Ceres's own took about one and the rest never came.
 - If Mars is mute, details lag by about the time that 9% of the link needs for all that it has not reported.

@@ -97,8 +97,72 @@ Another model reviewed this.
 - With only Ceres's link lit, a mute Mars gets none of Earth's new details, with sheaves or without. Earth can't know that Ceres would get them through.
 - A pile whose members are never all committed, as when it comes after a restore that cut them, stays until later piles push it out.
 
+## At full size
+
+A later model did this part. **The misses above were mostly those of narrow links.** At full rate and real speed, the same sender took 1.065 on two links and 1.061 to a mute Mars.
+
+A full-size run took 390 s of one core. Paged files in the simulated disk, and leaving out a link that never returns, made that 114.
+For trials we also built the package with shards of 128 bytes that the link charges as 1,364, and pieces shortened to match, which takes about 50 s. Counts of shards and datagrams stay the same.
+The figures here and in docs/performance.md are from that build. One steady seed was run both ways, and took 150.9 minutes in each. The issue asked for 20 seeds, and we had CPU for 1 to 5.
+
+### Every minute of a steady link
+
+It takes 151.1 minutes against a floor of 142.6. The rows are counts of shards from one run's trace, and arithmetic.
+
+| Cause | Minutes | Can it go? |
+|---|---|---|
+| Our headers and tags, 36 bytes in 1,400; pieces' headers; the pacer's headroom | 3.7 | Only with a new format. A tag of 12 bytes would save 0.35 |
+| Live stripes, reports and beacons, beyond the live entries' coded bytes | 1.1 | By delaying live entries |
+| Copies of live entries, until reports have shown the link lit for a light time | 1.4 | No. They hold the live p99 under 10 minutes if the link flaps |
+| Margins of 3.5 deviations | 1.2 | At the price of holes, each a round trip long |
+| By difference: small groups, those cut afresh at a return, and entries that the floor leaves out | 1.1 | Not traced |
+
+The first two rows are what a perfect code takes too. We cut nothing here. What real machines add is trouble, so we put that in the simulation.
+
+### Each change
+
+Cells are times the floor, by seed. Each column adds to the one before, and a blank was not run.
+
+| Case | Before | Loss must last; lost data is sent again; no extras for what a better link sends | Only a lap that repeats counts as woven; no endless live copies beside a sheaf | Repeats get a fixed share, and none beside a sheaf |
+|---|---|---|---|---|
+| Three minutes of 22% loss and a failover | 1.087 | 1.072 | | 1.072 |
+| Ceres's growing backlog, with a minute of 14% loss | 1.37 | 1.005 | | |
+| Two links | 1.065 | 1.058 | | 1.058 |
+| Random spells | 1.23, 1.21, 1.21 | 1.29 | 1.20, 1.13, 1.12 | 1.17, 1.11, 1.10 |
+| Their mean lag, minutes | 110, 106, 144 | 112 | 105, 93, 132 | 105, 94, 128 |
+| Their longest standstill | 62, 40, 96 | 120 | 120, 40, 95 | **80, 54, 113** |
+| Half the rate; 40% loss | 1.109; 1.107 | | | 1.100; 1.096 |
+| Their mean lag | 68; 64 | | | **74**; 55 |
+
+- **Ceres's late start** came from one rule. A report of more loss than a stripe's parity allows for ended every such stripe in flight. So one bad minute had 48 minutes of entries sent again, on a link that was 93% full.
+  Those stripes are now only doubted, for as long as the report lasts. The real run took 2.3 times its limit, and the simulation 1.37, so this may not be its whole cause.
+- **The same minute topped up every group in flight.** The forecast now takes the median of the last five minutes.
+- **A group's own parity is no help to a sheaf.** In random spells a sheaf lacked 184,000 shards when the groups lacked 112,000. With lost data sent again, those are 106,000 and 89,000. It was not timed by itself.
+- **The 1.29** had no sheaf at all. An outage near the end marked a backlog of under a round trip as woven, though no lap had begun.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Repeats get 1/25 of the link, and not 1/14 | Standstills of 98 minutes in the policy's test, for at most 4 points |
+| No repeats of the oldest small group | The first entry on a very slow link came 53 s over its limit |
+| A narrow weave in silence, so that Mars's CPU starts sooner at 60x | No change in four seeds. Mars waits for the lap to reach the oldest group |
+| A sheaf's members get a quarter of a silent lesser link, and not a sixteenth | A mute Mars with no room takes 4.9 times its floor in place of 20, but two links take 1.082 in place of 1.058. A blind sender can't tell the two apart, and a Mars with no room for a sheaf has little for the backlog |
+
+### The policy is still larger
+
+The rules for guarded lengths of outage and for an earlier leader's flights are gone, and repeats of late groups have one share in place of two spacings. `policy` with `order.go` and `weave.go` has 922 lines, against 982 at 09e19816.
+But sheaves and lost data add 460. Portions and whole weaves must stay while a neighbour may run that release, or a backlog is too small for a sheaf.
+
+### Beside 09e19816, and a restore
+
+Three outposts ran as real processes, with 120,000 payments in a blackout, and then two links back, of which one flapped. Mars ran 09e19816 in one run, and the other two did in a second. Both verified.
+A restore that cuts half of a sheaf's stream is tested only in the link simulation. Its pile stayed for ever at a replica that restarted meanwhile, and now goes after 16 days.
+
 ## What is left
 
-- Random spells miss their target of 1.10, 1.20. Repeats of late groups and copies of live entries each take about 8% of the link.
+- Random spells take 1.12, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
+- A replaced sheaf still doubles a mute catch-up. Sheaves that are added and never replaced would mend that, but need about 20 piles.
+- `TestFullTrouble/drawn/2` and `11`, which CI skips, take 1.20 and 1.19 on a link with a quarter of its stated rate. That is over even their marked limits, and the first took 1.21 before these changes.
 - A sheaf is usable only when it is whole, so at 60x Mars decodes and takes in the lesser link's half after the link has finished.
-- We did not try passes of an hour on an uplink of 256 kbit/s, half the rate at full size, or a relay's growing backlog.
+- A link of 250 kbit/s whose live entries take 82% of it stays overloaded, since its small groups need wide margins. That backlog takes 1.3 times its floor.

@@ -61,7 +61,7 @@ We infer that those two made the hole, and the late new payments. The run of e6b
 
 **Ceres was the long tail of the dark phase, at 2.3 times its limit.** Its link was lit, and its backlog grew as fast as the link could carry it. Ceres then held 60 to 67 million entries from minute 107 to minute 227, while that link was about 60% busy.
 In all, the link carried 3.7 GB for 1.6 GB of entries. The sender saw one burst of 14% loss, and Ceres changed its leader once, near the end of that standstill. We did not trace the cause.
-At the brief's peak this link is under 1% busy. But a relay that passes on a backlog as it arrives has the same growing backlog, so the link's simulation should get this case.
+At the brief's peak this link is under 1% busy. But a relay that passes on a backlog as it arrives has the same growing backlog, so the link's simulation should get this case. [It since has](sheaves.md#each-change), and found one cause.
 
 ## What follows
 

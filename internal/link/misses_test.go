@@ -17,8 +17,6 @@ var knownMisses = map[string]float64{
 	"TestFullOutage/reference/for=30s/both/before=30m0s":     1.45,
 	"TestFullOutage/reference/for=5s/both/before=30m0s":      1.45,
 	"TestFullTrouble/drawn/2":                                1.06,
-	"TestFullTrouble/drawn/3":                                1.106,
-	"TestFullTrouble/drawn/7":                                1.03,
 	"TestFullTrouble/drawn/8":                                1.03,
 	"TestFullTrouble/drawn/11":                               1.05,
 	"TestFullTrouble/relay/left=10h30m0s/planned=false":      1.02,
