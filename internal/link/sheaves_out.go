@@ -34,6 +34,8 @@ const (
 	outsideCopies, outsideSteps, maxOutside = 1.25, 16, 256
 	// Otherwise their extras get 1/outsideExtras of what the sheaf does.
 	outsideExtras = 32
+	// Beyond sheafLoss, groups get their extras in place of a sheaf. Most of what they have is then their own parity, which is no help to one.
+	sheafLoss = 2.0 / 3
 )
 
 // sentSheaf is a link's sheaf. The control loop owns all but maker, which is the build loop's.
@@ -257,7 +259,7 @@ func (r *repairLane) choose(link *policy.Link, now time.Duration) (*sentGroup, p
 		unsure = unsure || blind && (g.sheaved || !ready)
 		return ready && g.sheaved && (blind || s.whole && !link.Silent)
 	})
-	if !unsure && (c.Reason != policy.Extra || r.woven || link.Silent && s == nil) {
+	if !unsure && (c.Reason != policy.Extra || link.Reported.Rate > sheafLoss || r.woven || link.Silent && s == nil) {
 		return g, c
 	}
 	if r.wantSheaf(now); !ready || s.whole || c.Reason.Pressing() {
