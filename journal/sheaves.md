@@ -126,6 +126,7 @@ Cells are times the floor, by seed. Each column adds to the one before, and a bl
 | Case | Before | Loss must last; lost data is sent again; no extras for what a better link sends | Only a lap that repeats counts as woven; no endless live copies beside a sheaf | Repeats get a fixed share, and none beside a sheaf |
 |---|---|---|---|---|
 | Three minutes of 22% loss and a failover | 1.087 | 1.072 | | 1.072 |
+| Its mean lag, minutes | 43 | **53** | | **53** |
 | Ceres's growing backlog, with a minute of 14% loss | 1.37 | 1.005 | | |
 | Two links | 1.065 | 1.058 | | 1.058 |
 | Random spells | 1.23, 1.21, 1.21 | 1.29 | 1.20, 1.13, 1.12 | 1.17, 1.11, 1.10 |
@@ -138,6 +139,7 @@ Cells are times the floor, by seed. Each column adds to the one before, and a bl
   Those stripes are now only doubted, for as long as the report lasts. The real run took 2.3 times its limit, and the simulation 1.37, so this may not be its whole cause.
 - **The same minute topped up every group in flight.** The forecast now takes the median of the last five minutes.
 - **A group's own parity is no help to a sheaf.** In random spells a sheaf lacked 184,000 shards when the groups lacked 112,000. With lost data sent again, those are 106,000 and 89,000. It was not timed by itself.
+- **Sheaves had slowed very lossy links.** Two drawn cases with a quarter of the stated rate took 1.20 and 1.19, over even their marked limits. Beyond a loss of two thirds, groups now keep their extras, and both take 1.16.
 - **The 1.29** had no sheaf at all. An outage near the end marked a backlog of under a round trip as woven, though no lap had begun.
 
 ### What failed
@@ -151,7 +153,7 @@ Cells are times the floor, by seed. Each column adds to the one before, and a bl
 
 ### The policy is still larger
 
-The rules for guarded lengths of outage and for an earlier leader's flights are gone, and repeats of late groups have one share in place of two spacings. `policy` with `order.go` and `weave.go` has 922 lines, against 982 at 09e19816.
+The rules for guarded lengths of outage and for an earlier leader's flights are gone, and repeats of late groups have one share in place of two spacings. `policy` with `order.go` and `weave.go` has 924 lines, against 982 at 09e19816.
 But sheaves and lost data add 460. Portions and whole weaves must stay while a neighbour may run that release, or a backlog is too small for a sheaf.
 
 ### Beside 09e19816, and a restore
@@ -161,8 +163,8 @@ A restore that cuts half of a sheaf's stream is tested only in the link simulati
 
 ## What is left
 
-- Random spells take 1.12, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
+- Random spells take 1.11, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
 - A replaced sheaf still doubles a mute catch-up. Sheaves that are added and never replaced would mend that, but need about 20 piles.
-- `TestFullTrouble/drawn/2` and `11`, which CI skips, take 1.20 and 1.19 on a link with a quarter of its stated rate. That is over even their marked limits, and the first took 1.21 before these changes.
+- A link with a quarter of its stated rate takes 1.16, against a target of 1.12.
 - A sheaf is usable only when it is whole, so at 60x Mars decodes and takes in the lesser link's half after the link has finished.
 - A link of 250 kbit/s whose live entries take 82% of it stays overloaded, since its small groups need wide margins. That backlog takes 1.3 times its floor.
