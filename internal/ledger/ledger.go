@@ -117,8 +117,8 @@ type Options struct {
 	// TokenBytes is how much of the tokens' records is gathered in memory before it is written.
 	TokenBytes int
 	Dated      dating.Options
-	// DetailsPages is the pages in each file of details. Only tests set it, alike for all replicas.
-	DetailsPages int64
+	// FilePages is the pages in each file of details or of the audit trail. Only tests set it, alike for all replicas.
+	FilePages int64
 	// Memory is the replica's budget, from which the ledger and its stores take their shares.
 	Memory *memory.Budget
 }
@@ -307,10 +307,10 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
 		return err
 	}
-	if err := l.overseer.Open(l.fs, l.fs.PathJoin(c.Dir, trailDir)); err != nil {
+	if err := l.overseer.Open(l.fs, l.fs.PathJoin(c.Dir, trailDir), c.Options.FilePages); err != nil {
 		return err
 	}
-	if err := l.details.Log.Open(l.fs, l.fs.PathJoin(c.Dir, detailsDir), c.Options.DetailsPages); err != nil {
+	if err := l.details.Log.Open(l.fs, l.fs.PathJoin(c.Dir, detailsDir), c.Options.FilePages); err != nil {
 		return err
 	}
 	l.streams.Backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))

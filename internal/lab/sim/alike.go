@@ -21,7 +21,7 @@ func (m *Machine) snapshotFiles() (files []transfer.File) {
 	return files
 }
 
-// requireAlike checks R28's rule that an outpost's replicas write the same streams, details and key tables. It compares the
+// requireAlike checks R28's rule that an outpost's replicas write the same streams, details, trails and key tables. It compares the
 // snapshots' sums and not the files, in which a fault may have left damage that nothing has found yet.
 func (w *World) requireAlike() {
 	type name struct {
@@ -33,7 +33,7 @@ func (w *World) requireAlike() {
 	for _, m := range w.staying() {
 		lineage, _ := raftgroup.LineageOf(m.disk, dataDir)
 		for _, f := range m.snapshotFiles() {
-			cold := strings.HasPrefix(f.Name, "streams/stream-") || path.Dir(f.Name) == "details" || path.Dir(f.Name) == "keys" && strings.Contains(f.Name, "-")
+			cold := strings.HasPrefix(f.Name, "streams/stream-") || path.Dir(f.Name) == "details" || path.Dir(f.Name) == "trail" || path.Dir(f.Name) == "keys" && strings.Contains(f.Name, "-")
 			at := name{lineage, int(m.Home), f.Name}
 			if other, seen := first[at]; !seen && cold && f.Extents.Bytes > 0 {
 				first[at] = f

@@ -36,7 +36,7 @@ type detailsFeed struct {
 
 // AddDetails has clients give most payments details, and follow feeds for them. Finish then checks what every outpost has shown.
 func (w *World) AddDetails() {
-	w.details, w.Options.Ledger.DetailsPages = &detailsLoad{Details: w.Checker.NewDetails()}, 2
+	w.details, w.Options.Ledger.FilePages = &detailsLoad{Details: w.Checker.NewDetails()}, 2
 	for home := range entry.Outpost(len(w.Outposts)) {
 		for _, account := range []entry.Account{0, entry.NewAccount(home, 1)} {
 			w.details.feeds = append(w.details.feeds, &detailsFeed{home: home, account: account, owed: map[entry.ID]bool{}})

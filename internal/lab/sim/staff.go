@@ -38,6 +38,7 @@ type instruction struct {
 
 // AddStaff gives every outpost operators.
 func (w *World) AddStaff(restores bool) {
+	w.Options.Ledger.FilePages = 2
 	for home := range entry.Outpost(len(w.Outposts)) {
 		s := &staff{World: w, Oversight: w.Checker.NewOversight(home, people), home: home, restores: restores}
 		w.staff = append(w.staff, s)

@@ -98,7 +98,7 @@ func (o *Outpost) Start() {
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			Memory: o.Memory, SnapshotWork: 3000, BacklogSpan: 20, Dated: dating.Options{PerStep: 7, Calendar: calendar.Options{InMemory: 16}},
-			DetailsPages: 4, TokenBytes: 64, Keys: keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128, SampleEvery: 32},
+			FilePages: 4, TokenBytes: 64, Keys: keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128, SampleEvery: 32},
 		},
 		OnReady:    func() {},
 		OnError:    func(err error) { o.T.Errorf("background work failed: %v", err) },

@@ -50,10 +50,12 @@ const DefaultWait = 24 * time.Hour
 // Lasts is how long a request does.
 func (r Rule) Lasts() time.Duration { return cmp.Or(r.Wait, DefaultWait) }
 
-// Open opens or creates the trail's file in dir.
-func (s *State) Open(fs vfs.FS, dir string) error { return s.Trail.records.Open(fs, dir, trailFile) }
+// Open takes up the trail's files in dir. filePages may be 0, except in tests.
+func (s *State) Open(fs vfs.FS, dir string, filePages int64) error {
+	return s.Trail.records.Open(fs, dir, filePages)
+}
 
-// Close closes the file, if it is open.
+// Close closes them, if they are open.
 func (s *State) Close() error { return s.Trail.records.Close() }
 
 // Err is set once a record could not be written. The ledger must then stop.

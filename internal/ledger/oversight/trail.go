@@ -86,7 +86,5 @@ func (t *Trail) From(number uint64, since entry.Time) iter.Seq2[*Record, error] 
 	}
 }
 
-const trailFile = "records"
-
-// Sync makes the records durable, and lists their file.
-func (t *Trail) Sync() ([]disk.File, error) { return t.records.Sync(trailFile) }
+// Sync makes the records durable, and lists their files.
+func (t *Trail) Sync() ([]disk.File, error) { return t.records.Sync() }

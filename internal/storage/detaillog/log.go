@@ -45,7 +45,9 @@ type Log struct {
 	book     book
 	coded    int64
 
-	files folder
+	// maintaining is held by Maintain.
+	maintaining sync.Mutex
+	files       pagelog.Folder
 }
 
 type sourced struct {
@@ -175,7 +177,7 @@ func (l *Log) AddRun(run Run) {
 
 // KeepLocal says that the apply loop may read the records that follow until some time, so their files are not cold before then.
 func (l *Log) KeepLocal(now, until entry.Time) {
-	l.enqueue(change{apply: func(b *book) { b.keepLocal(now, until, l.files.filePages) }})
+	l.enqueue(change{apply: func(b *book) { b.keepLocal(now, until, l.files.FilePages()) }})
 }
 
 // Hash stands for all the records. It is 0 only if there are none. Only the loop that adds may call it.

@@ -2,7 +2,6 @@ package detaillog
 
 import (
 	"errors"
-	"os"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,8 +20,7 @@ type Reader struct {
 	sources map[Source][]readShelf
 	cache   map[int64]*Page
 	decoder Decoder
-	// file is the one that was read last, or is not open.
-	file pagelog.Log
+	file    pagelog.Reader
 }
 
 // readShelf is a shelf at one time.
@@ -47,12 +45,7 @@ type Page struct {
 func (l *Log) Reader() *Reader { return &Reader{log: l} }
 
 // Close ends the reader.
-func (r *Reader) Close() {
-	if r.file.File != nil {
-		_ = r.file.Close() // nothing was written
-		r.file = pagelog.Log{}
-	}
-}
+func (r *Reader) Close() { r.file.Close() }
 
 func (r *Reader) shelves(source Source) []readShelf {
 	if shelves, known := r.sources[source]; known {
@@ -129,7 +122,7 @@ func (r *Reader) descend(source Source, level int, pointers []pointer, wanted bo
 			return false, err
 		}
 		if page.Source != source || page.level != level {
-			return false, disk.CorruptFile(r.log.files.path(p.page), "has a page of other details in the place of page %d", p.page)
+			return false, disk.CorruptFile(r.log.files.Path(p.page), "has a page of other details in the place of page %d", p.page)
 		}
 		if level == 0 {
 			more = visitWithin(page.Records, wanted, visit)
@@ -170,7 +163,7 @@ func (r *Reader) Page(number int64) (*Page, error) {
 		in.Fail()
 	}
 	if in.Err() != nil {
-		return nil, disk.CorruptFile(r.log.files.path(number), "has details that can't be read in page %d", number)
+		return nil, disk.CorruptFile(r.log.files.Path(number), "has details that can't be read in page %d", number)
 	}
 	if len(r.cache) == cachedPages || r.cache == nil {
 		r.cache = map[int64]*Page{}
@@ -195,17 +188,7 @@ func (r *Reader) read(number int64) (data []byte, err error) {
 	} else if data != nil {
 		return data, nil
 	}
-	if path := l.files.path(number); r.file.Path != path {
-		r.Close()
-		file, err := l.files.fs.Open(path)
-		if errors.Is(err, os.ErrNotExist) {
-			return nil, disk.CorruptFile(path, "is missing")
-		} else if err != nil {
-			return nil, err
-		}
-		r.file = pagelog.Log{File: file, Path: path}
-	}
-	return r.file.Get(number % l.files.filePages)
+	return r.file.Get(&l.files, number)
 }
 
 // Tails gives the records that are in no full page, as pages, and the count of the full pages at the same time.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -12,13 +13,13 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// Records is a list of records of any size in a Log. Each has a number, from 1, and a mark, such as a time, that never falls.
+// Records is a list of records of any size in a Folder. Each has a number, from 1, and a mark, such as a time, that never falls.
 // Only the last page is in memory and in snapshots. A copy of a Records can be read beside later changes.
 //
 // A record is its length and its bytes, and runs on from page to page. A page begins with the count and the last mark of the
 // records that begin before it, in eight bytes each, and with how many bytes of the last of those are still to come, in four.
 type Records struct {
-	file  Log
+	files *Folder
 	pages int64
 	count uint64
 	mark  int64
@@ -43,14 +44,22 @@ func leadOf(page []byte) lead {
 	return lead{binary.LittleEndian.Uint64(page), int64(binary.LittleEndian.Uint64(page[8:])), int(binary.LittleEndian.Uint32(page[16:]))}
 }
 
-// Open opens or creates the file, after any Load.
-func (r *Records) Open(fs vfs.FS, dir, name string) error { return r.file.Open(fs, dir, name, r.pages) }
+// Open takes up a folder, after any Load. filePages is as for a Folder.
+func (r *Records) Open(fs vfs.FS, dir string, filePages int64) error {
+	r.files = new(Folder)
+	return r.files.Open(fs, dir, filePages, r.pages)
+}
 
-// Close closes the file, if it is open.
-func (r *Records) Close() error { return r.file.Close() }
+// Close closes the files, if they are open.
+func (r *Records) Close() error {
+	if r.files == nil {
+		return nil
+	}
+	return r.files.Close()
+}
 
-// Sync makes the pages durable, and lists the file under its name if there are any.
-func (r *Records) Sync(name string) ([]disk.File, error) { return r.file.Checkpoint(name, r.pages) }
+// Sync makes the pages durable, and lists their files. Only From reads a full one, so each is cold.
+func (r *Records) Sync() ([]disk.File, error) { return r.files.Checkpoint(r.pages, r.pages) }
 
 // Count is the number of the last record.
 func (r *Records) Count() uint64 { return r.count }
@@ -67,7 +76,7 @@ func (r *Records) Add(mark int64, record []byte) error {
 	for rest := wire.Bytes(nil, record); len(rest) > 0; {
 		n := min(len(rest), Capacity-len(r.tail))
 		if r.tail, rest = append(r.tail, rest[:n]...), rest[n:]; len(r.tail) == Capacity {
-			if err := r.file.Put(r.pages, r.tail); err != nil {
+			if err := r.files.Put(r.pages, r.tail); err != nil {
 				return err
 			}
 			r.pages, r.tail = r.pages+1, lead{r.count, r.mark, len(rest)}.page()
@@ -101,14 +110,12 @@ func (r *Records) From(number uint64, mark int64) iter.Seq2[Record, error] {
 		if number = max(number, 1); number > r.count {
 			return
 		}
-		// The reading begins at the last page before which no wanted record begins.
-		passed := func(page []byte) bool { h := leadOf(page); return h.count >= number && h.mark >= mark }
-		first, err := r.pages+1, error(nil)
-		if passed(r.tail) {
-			first, err = r.file.Search(r.pages, passed)
+		in := recordReader{Records: r}
+		defer in.file.Close()
+		err := in.seek(number, mark)
+		if err == nil {
+			err = in.begin()
 		}
-		in := recordReader{Records: r, next: max(first-1, 0)}
-		err = cmp.Or(err, in.begin())
 		for in.number < r.count && err == nil {
 			var data []byte
 			if data, err = in.read(); err == nil && in.number >= number && !yield(Record{in.number, data}, nil) {
@@ -123,20 +130,44 @@ func (r *Records) From(number uint64, mark int64) iter.Seq2[Record, error] {
 
 type recordReader struct {
 	*Records
+	file Reader
 	next int64
 	// number is that of the record that was read last, and unread what has been fetched since its end.
 	number uint64
 	unread []byte
 }
 
-func (in *recordReader) turn() (page []byte, err error) {
-	switch in.next++; {
-	case in.next <= in.pages:
-		return in.file.Get(in.next - 1)
-	case in.next == in.pages+1:
+func (in *recordReader) page(i int64) ([]byte, error) {
+	switch {
+	case i < in.pages:
+		return in.file.Get(in.files, i)
+	case i == in.pages:
 		return in.tail, nil
 	}
-	return nil, disk.CorruptFile(in.file.Path, "ends within a record")
+	return nil, disk.CorruptFile(in.files.Path(in.pages), "ends within a record")
+}
+
+func (in *recordReader) turn() ([]byte, error) {
+	in.next++
+	return in.page(in.next - 1)
+}
+
+// seek goes to the last page before which no wanted record begins. It strides back from
+// the end, so that a read of recent records needs no old file, which may have to be fetched.
+func (in *recordReader) seek(number uint64, mark int64) (failure error) {
+	passed := func(i int64) bool {
+		page, err := in.page(i)
+		if failure = cmp.Or(failure, err); failure != nil {
+			return false
+		}
+		return leadOf(page).count >= number && leadOf(page).mark >= mark
+	}
+	low, high := in.pages, in.pages+1
+	for stride := int64(1); low > 0 && passed(low); stride *= 2 {
+		low, high = max(low-stride, 0), low
+	}
+	in.next = low + int64(sort.Search(int(high-low-1), func(i int) bool { return failure != nil || passed(low+1+int64(i)) }))
+	return failure
 }
 
 // begin goes to the first record that begins in the next page or later.
