@@ -5,6 +5,7 @@ package cli_test
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -130,4 +131,19 @@ func TestTheTrailAndTheRuleBeginAfterAnUpgrade(t *testing.T) {
 	u.run(u.approved("approval rule on --key on --keep-tokens "+gateway), 0, "")
 	u.run("account deposit mars:1 1.00 --token-file earlier.token", 1, "names no person")
 	u.run(u.approved("account deposit mars:1 1.00 --key c"), 0, "")
+}
+
+func TestAReplicasRecordWaitsForAMajorityThroughARestart(t *testing.T) {
+	o := newRunbookOn(t, threeOutposts)
+	o.awaitHealth(openings)
+	o.run("fault kill mars/2", 0, "")
+	o.run("fault kill mars/3", 0, "")
+	o.run("replica vouch mars/1 --discard vault --yes --json", 0, `"vouched":true`)
+	o.run("fault kill mars/1", 0, "")
+	o.run("fault restart mars", 0, "")
+	o.awaitOutput("audit --at mars --timeout 2s", 0, ",done,Vouch,")
+	labtest.Await(t, "the replica to forget the record", func() bool {
+		unsent, err := filepath.Glob(o.path(".meridian/mars-1/unsent-record-*"))
+		return err == nil && unsent == nil
+	})
 }

@@ -177,6 +177,7 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	go s.shares.Sweep(ctx, s.node, s.verifier.endedByRotation, s.log)
 	go s.verifier.awaitCatchUp(ctx)
+	go s.handlers.deliverUnsent(r.Unsent())
 	for slot := range network.Slot(network.MaxReplicas) {
 		if slot != r.Slot {
 			go s.peers.watchReach(ctx, slot)

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/oversight"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -98,14 +100,37 @@ func showRequest(act *oversight.Act) (text, key string, err error) {
 	return string(shown), key, nil
 }
 
-// recordLocal follows the calls that change one replica. Those work without a majority, so their records are sent once there is one.
+// recordLocal follows the calls that change one replica. Those work without a majority, so their records wait on disk until there is one.
 func (s *trailCalls) recordLocal(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		err, who := next(ctx, spec, stream), callerOf(ctx)
-		if call := who.overseen; err == nil && call != nil && call.act != nil && isLocal(spec.Procedure) && !onlyAsks(spec.Procedure, call.act) {
-			go s.deliver(&api.RecordUpkeepRequest{Replica: s.folder.Name(), Token: who.ID.String(), Act: call.act.Append(nil)})
+		unknown := errors.Is(err, replica.ErrUnknown) // or else hanging up would hide a call
+		if call := who.overseen; err != nil && !unknown || call == nil || call.act == nil || !isLocal(spec.Procedure) || onlyAsks(spec.Procedure, call.act) {
+			return err
 		}
+		record := &api.RecordUpkeepRequest{Replica: s.folder.Name(), Token: who.ID.String(), Act: who.overseen.act.Append(nil)}
+		if unknown {
+			record.Replica += ", with an unknown outcome"
+		}
+		data, _ := record.MarshalVT() // it fails only for a buffer of the wrong size
+		file, unsaved := s.folder.KeepUnsent(data)
+		if unsaved != nil { // the call may be the rescue from a full disk
+			s.log.Warn("a record for the audit trail is only in memory until there is a majority", "err", unsaved)
+		}
+		go s.deliver(record, file)
 		return err
+	}
+}
+
+// deliverUnsent sends the records that an earlier process has left.
+func (s *trailCalls) deliverUnsent(files []folder.Unsent) {
+	for _, file := range files {
+		record := new(api.RecordUpkeepRequest)
+		if data, err := file.Read(); err != nil || record.UnmarshalVTUnsafe(data) != nil {
+			s.log.Warn("a record for the audit trail can't be read", "file", file, "err", err)
+			continue
+		}
+		s.deliver(record, file)
 	}
 }
 
@@ -121,9 +146,10 @@ func onlyAsks(procedure string, act *oversight.Act) bool {
 }
 
 // deliver tries for as long as the process runs. Its token is the replica's own, since the call may have ended the caller's.
-func (s *trailCalls) deliver(in *api.RecordUpkeepRequest) {
+func (s *trailCalls) deliver(in *api.RecordUpkeepRequest, file folder.Unsent) {
 	for wait := leaderPoll; !s.stopped(); wait = min(2*wait, time.Second) {
 		if summary := s.node.Summary(); summary != nil && summary.Format < ledger.Format7 && s.node.Standing().HasMajority {
+			file.Forget() // that format has no trail
 			return
 		}
 		secret, err := s.folder.DirectToken(token.Operator)
@@ -132,6 +158,7 @@ func (s *trailCalls) deliver(in *api.RecordUpkeepRequest) {
 				Procedure: apiconnect.LedgerRecordUpkeepProcedure, Token: secret, Request: in, Response: &api.Done{}, Deadline: time.Now().Add(forwardLimit),
 			})
 			if problem == nil || problem.Reason == api.ReasonMalformed || problem.Reason == api.ReasonTooLarge || problem.Reason == api.ReasonRejected {
+				file.Forget()
 				return
 			}
 		}
