@@ -36,12 +36,13 @@ const OF_THE_PAYER = {
 
 // explain takes a Failure, a refusal or any Error. Other reasons already have plain messages.
 // payer is needed where the account that pays may not be the one that the reader has in mind.
-/** @param {{reason?: string, message?: string, retryAfter?: number, keyMayBeLost?: boolean}} problem @param {string} [payer] */
-export function explain({ reason, message, retryAfter, keyMayBeLost }, payer) {
+/** @param {{reason?: string, message?: string, retryAfter?: number, keyMayBeLost?: boolean, approval?: {id: string}}} problem @param {string} [payer] */
+export function explain({ reason, message, retryAfter, keyMayBeLost, approval }, payer) {
   if (OF_THE_PAYER[reason]) return `The account ${payer ? `${payer} ` : ""}${OF_THE_PAYER[reason]}`;
   if (reason === "rate_limited") {
     return `This token has been used too much in a short time. It has room again ${retryAfter > 0 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
   }
+  if (approval) return `A second operator must first run “meridian approval approve ${approval.id}”. Then send exactly the same again.`;
   if (keyMayBeLost) return "That key has no answer on record. The outpost may have lost keys in a restore, so look for the payment in the account's statement. If it is not there, it may still be paid, and only sending it again with the same key settles it.";
   return REASONS[reason] ?? sentence(message || reason.replaceAll("_", " "));
 }

@@ -26,6 +26,7 @@ export class Failure extends Error {
     this.reason = reason;
     this.matches = problem.matches?.newest ?? [];
     this.keyMayBeLost = problem.key_may_be_lost;
+    this.approval = problem.approval;
     this.retryAfter = seconds(problem.retry_after);
   }
 
