@@ -48,7 +48,7 @@ The tally of revocations already reaches the other outposts, and comes back in a
 ## The trail
 
 It is one file of sealed pages. A snapshot holds only its last page, and each page begins with a record's number and time, so a search needs no index in memory. The whole of a waiting request is in the file too, and not in the state.
-The file is not cold, so a restore reads all of it. Splitting it into files that can go cold is left until a trail is large enough to matter.
+The file was not cold, so a restore read all of it. The review split it.
 
 ## What it costs
 
@@ -66,3 +66,28 @@ So a record costs about a microsecond a call.
 
 - A batch is settled in parts. If its first part was all replays and its second needed approval, the caller got `unknown` for ever and no request was opened. Reading found that, and a test now has it.
 - The Go client gathers concurrent payments into batches, which differ from one try to the next. It no longer does so for a token that names a person.
+
+## Review
+
+Another model reviewed this. Its labels are model-labelled.
+
+| Found | Fix |
+|---|---|
+| **One operator could pay alone after a restore from a last disk.** A batch with no approval passed as a retry if each of its keys had a record. A refusal in that disk's tail has one. The look-up also moved the key past the refusal, so the key then counted as new, and paid any amount to any payee | A batch passes only if a look-up on a copy of its keys gives every row an answer |
+| The retry of an atomic batch that had been paid was told that it needed approval, once the rule was on or its approval had expired | The same look-up |
+| A restore read the whole trail, which grows by 165 bytes with each of an operator's single payments | Files of 64 MiB that are cold once full, in the type that details had. A search strides back from the newest page, since a binary search would fetch a file from the middle of the history to list today's requests |
+| The record of a rotation, vouch or takeover was lost if its replica stopped before a majority returned, and a caller could avoid it by hanging up. Those calls are made when replicas are stopping | It waits in the replica's folder. It can still be lost in a crash between the change and that write, before the caller has an answer |
+| The console told a clerk to send a key that they had never seen | It names the request, and the same form then pays |
+
+`bench capacity --outposts 1` ran on 32 cores, in turns, just before and at ff7b0efe. It pays with an operator's token. All runs verified.
+
+| | Before | With the trail |
+|---|---|---|
+| Million a second, with `--payments 15000000` | 1.49, 1.46, 1.37 | 1.19, 1.49, 1.43 |
+| Thousand a second, with `--batch 1 --payments 1000000` | 95, 97, 77 | **50, 63, 67** |
+| CPU that the host withheld from both, s | 6, 4, 36 | 130, 39, 20 |
+
+Batches lose nothing that shows, and memory is the same. Single payments lose 19% between the two runs with like withholding, and a third at the medians. That is more than the microsecond above explains, and was not traced.
+The suspects are the log's commands, which are twice as long, and the page that the apply loop writes after every 25 records. Holders, gateways and banks make no such records, but no benchmark pays as they do.
+
+Reading found no way round `oneIsEnough`, and none to use an approval twice or to confuse the tally's two counts. Not tried: a trail of over 64 MiB on real processes, and a restore from a copy in format 6 after the rule was turned on.
