@@ -38,9 +38,10 @@ const TakenBack = "taken_back"
 const LateDetails = "late_details"
 
 func (r *Row) kind() string {
-	if r.State == TakenBack {
+	switch r.State {
+	case TakenBack:
 		return TakenBack
-	} else if r.State == api.StateBooked {
+	case api.StateBooked:
 		return api.KindInTransit
 	}
 	return r.Kind.String()
