@@ -39,7 +39,7 @@ simulation_jobs() {
 simulate() {
   local record=$work/simulation-$1 package=$2 pattern="^$3\$" TIMEFORMAT="$3 %U %S"
   # The full-size experiments give figures for the journal, and take hours.
-  local full='^TestFull(Advices|Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble|Parcels)$|^TestFullHealthy$/^shrink=1$'
+  local full='^TestFull(Advices|Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble|Parcels|Healthy)$'
   export GOMAXPROCS=4 GOMEMLIMIT=5GiB
   if [[ $4 != all ]]; then
     pattern+=/$4 GOMAXPROCS=1 GOMEMLIMIT=2560MiB
