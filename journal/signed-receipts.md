@@ -94,3 +94,9 @@ The keys of a newcomer that has not joined are left out for the same reason.
 | Limits are unsigned | It stays. They come over the same TLS connection as a first file's admin keys |
 | A stock library leaves three checks | It stays, since JOSE has no place for them. The manual now says that any outpost can sign for any payment, and its example names the signer |
 | A lone outpost with no vault never signs | The refusal is right. It said "ask again later", and now says at once that a vault is needed |
+
+I found no way for one loss to drop a signed payment. On real processes, a payment that only dark Mars and its vault had kept its id through a restore from the last disk. Its retry was replayed, and its receipt stood.
+A move without `--keep-tokens` ends the old site's receipts, and has a test now.
+
+Roughly, in one process on two cores of a busy machine, payments' p99 was 8.0, 8.3 and 8.1 ms alone. Beside 32 callers who asked for receipts with one holder's token, it was 10.7, 8.8 and 10.1 ms, and the median stayed at 2.8 ms.
+Those callers got about 400 receipts a second. The race detector found nothing in that run. I did not try many tokens at once, the race detector across a rotation, the image or Grafana.
