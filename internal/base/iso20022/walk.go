@@ -16,8 +16,13 @@ import (
 	"meridian.example/meridian/internal/base/words"
 )
 
-// maxDepth is far beyond the schemas', and keeps paths short.
-const maxDepth = 64
+// These are far beyond the schemas' limits. Paths, namespaces and a group's fields are gone over for each element within them.
+const (
+	maxDepth          = 64
+	maxPathBytes      = 1024
+	maxNamespaceBytes = 256
+	maxFieldBytes     = 1024
+)
 
 // layout says what is read of one kind of message.
 type layout struct {
@@ -77,6 +82,8 @@ func (p *part) add(f field) error {
 	case !slices.Contains(p.partLayout.fields, f.name):
 	case p.get(f.name).given:
 		return fmt.Errorf("this %s has a second %s", p.name, f.name)
+	case len(f.text) > maxFieldBytes:
+		return fmt.Errorf("%s has %d bytes, which is far too many", f.name, len(f.text))
 	default:
 		p.fields = append(p.fields, f)
 	}
@@ -153,6 +160,10 @@ func (w *walker) open(e xml.StartElement, line int) error {
 	switch {
 	case w.depth == maxDepth:
 		return fmt.Errorf("elements are nested over %d deep", maxDepth)
+	case len(w.path)+len(name) > maxPathBytes:
+		return fmt.Errorf("the names of nested elements have over %d bytes", maxPathBytes)
+	case len(e.Name.Space) > maxNamespaceBytes:
+		return fmt.Errorf("a namespace has %d bytes, and may have %d", len(e.Name.Space), maxNamespaceBytes)
 	case w.leaf.given && len(bytes.TrimSpace(w.text)) > 0:
 		return fmt.Errorf("a text has the element %.40s in it; write < as &lt;", name)
 	}
@@ -170,8 +181,10 @@ func (w *walker) open(e xml.StartElement, line int) error {
 	}
 	w.depth, w.leaf, w.text = w.depth+1, field{line: line, given: true}, w.text[:0]
 	for _, attribute := range e.Attr {
-		if attribute.Name.Local == "Ccy" {
-			w.leaf.currency += attribute.Value // so that two make no currency
+		if attribute.Name.Local == "Ccy" && w.leaf.currency != "" {
+			return fmt.Errorf("this %.40s has a second Ccy", name)
+		} else if attribute.Name.Local == "Ccy" {
+			w.leaf.currency = attribute.Value
 		}
 	}
 	return nil
