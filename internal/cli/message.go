@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -75,6 +76,9 @@ func (c *messageCommand) Run(ctx context.Context, env *Env) error {
 		return &exitError{exitUnsettled, fmt.Errorf("%w\n%s", err, again)}
 	}
 	switch all, pending, rejected := len(report.Statuses), report.Count(iso20022.Pending), report.Count(iso20022.Rejected); {
+	case slices.ContainsFunc(report.Statuses, func(s iso20022.Status) bool { return s.Answer.Reason == api.ReasonPossibleDuplicate }):
+		return &exitError{exitUnsettled, fmt.Errorf("%d of %d transactions are pending, and some look like entries that lost their keys in a restore.\n"+
+			"Compare those with your records. Send only the ones that were not made, in a message of their own, with --allow-duplicate", pending, all)}
 	case pending > 0:
 		return &exitError{exitUnsettled, fmt.Errorf("%d of %d transactions are pending, and the report says why. Once that has passed, send them again", pending, all)}
 	case rejected > 0:

@@ -151,11 +151,11 @@ func (o *Outpost) Settle(ctx context.Context, m *Message) (*iso20022.Report, err
 	}
 	for some := range slices.Chunk(m.Transactions, atOnce) {
 		answers, err := settle(ctx, some)
-		if err != nil {
-			return report, err
-		}
 		for i, a := range answers {
 			report.Statuses = append(report.Statuses, iso20022.Status{Original: some[i].Original, Status: statusOf(a), Answer: a})
+		}
+		if err != nil {
+			return report, err
 		}
 	}
 	return report, nil
@@ -165,7 +165,7 @@ func statusOf(a *api.Answer) string {
 	switch {
 	case a.Outcome == api.OutcomeAccepted:
 		return iso20022.Settled
-	case a.Reason == api.ReasonPossibleDuplicate, api.PutOff(a.Reason):
+	case a.Reason == api.ReasonPossibleDuplicate, a.Reason == ReasonMatchInDoubt, api.PutOff(a.Reason):
 		return iso20022.Pending
 	}
 	return iso20022.Rejected
@@ -187,7 +187,7 @@ func (o *Outpost) pay(ctx context.Context, some []iso20022.Transaction) (answers
 		}
 		response, err := o.PayBatch(ctx, batch)
 		if err != nil {
-			return nil, err
+			return answers, err
 		}
 		answers = append(answers, response.Answers...)
 	}

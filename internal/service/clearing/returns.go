@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,8 +13,13 @@ import (
 	"meridian.example/meridian/internal/ledger/request"
 )
 
-// ReasonAmbiguous means that several payments have the references that a return gives.
-const ReasonAmbiguous = "ambiguous"
+// The reasons that only a message's returns get.
+const (
+	// ReasonAmbiguous means that several payments have the references that a return gives.
+	ReasonAmbiguous = "ambiguous"
+	// ReasonMatchInDoubt means that the references name no one payment here, but may yet, or may have when the return was first sent.
+	ReasonMatchInDoubt = "match_in_doubt"
+)
 
 // ownFaults are the errors of a call that concern one return, and not the rest of its message.
 var ownFaults = []string{
@@ -27,13 +33,11 @@ func invalid(reason, format string, args ...any) *api.Answer {
 
 // giveBack makes one return.
 func (o *Outpost) giveBack(ctx context.Context, one []iso20022.Transaction) ([]*api.Answer, error) {
-	t := &one[0]
-	id, answer, err := o.original(ctx, t)
-	if err == nil && answer == nil {
-		answer, err = o.ReturnPayment(ctx, &api.ReturnPaymentRequest{
-			Key: returnKey(t, id), Id: id, Reason: t.Return.Reason.String(), AmountMinor: new(int64(t.Amount)), Memo: t.Text, AllowDuplicate: o.AllowDuplicate,
-		})
+	settle := o.returnByReference
+	if one[0].Return.ClearingReference != "" {
+		settle = o.returnByID
 	}
+	answer, err := settle(ctx, &one[0])
 	if err != nil {
 		reason, message := o.Explain(err)
 		if !slices.Contains(ownFaults, reason) {
@@ -44,6 +48,51 @@ func (o *Outpost) giveBack(ctx context.Context, one []iso20022.Transaction) ([]*
 	return []*api.Answer{answer}, nil
 }
 
+func (o *Outpost) returnByID(ctx context.Context, t *iso20022.Transaction) (*api.Answer, error) {
+	id := t.Return.ClearingReference
+	found, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
+	switch {
+	case o.ended(err): // the return may have outlasted the id
+	case err != nil:
+		return nil, err
+	case !fits(t, found.Entry):
+		return invalid(api.ReasonNotFound, "%s doesn't have the amount, the accounts or the references that the return gives", id), nil
+	case t.OwnID() == "" && isCredit(found.Entry, o.Name):
+		if replay, _, err := o.madeBefore(ctx, t, found.Entry); replay != nil || err != nil {
+			return replay, err
+		}
+	}
+	return o.send(ctx, t, id, returnKey(t, id))
+}
+
+func (o *Outpost) returnByReference(ctx context.Context, t *iso20022.Transaction) (*api.Answer, error) {
+	found, awaited, err := o.search(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	replay, keysLost, err := o.madeBefore(ctx, t, found...)
+	const advice = "give the payment's id as OrgnlClrSysRef"
+	switch {
+	case replay != nil || err != nil:
+		return replay, err
+	case len(found) == 1:
+		return o.send(ctx, t, found[0].Id, returnKey(t, traitsOf(found[0])))
+	case keysLost:
+		return invalid(ReasonMatchInDoubt, "%d payments have those references, and a restore has lost keys and references, so the return may have been made; %s", len(found), advice), nil
+	case len(found) > 1:
+		return invalid(ReasonAmbiguous, "%s and %s both have those references; %s", found[0].Id, found[1].Id, advice), nil
+	case len(awaited) > 0:
+		return invalid(ReasonMatchInDoubt, "no payment has those references, but some have yet to arrive from %s; send it again then, or %s", strings.Join(awaited, ", "), advice), nil
+	}
+	return invalid(api.ReasonNotFound, "no payment to this token's accounts has those references, amount and accounts"), nil
+}
+
+func (o *Outpost) send(ctx context.Context, t *iso20022.Transaction, payment, key string) (*api.Answer, error) {
+	return o.ReturnPayment(ctx, &api.ReturnPaymentRequest{
+		Key: key, Id: payment, Reason: t.Return.Reason.String(), AmountMinor: new(int64(t.Amount)), Memo: t.Text, AllowDuplicate: o.AllowDuplicate,
+	})
+}
+
 // returnKey lets a return that has no RtrId be made once for its payment and amount.
 func returnKey(t *iso20022.Transaction, payment string) string {
 	if id := identity(t); id != "" {
@@ -52,64 +101,70 @@ func returnKey(t *iso20022.Transaction, payment string) string {
 	return keyOf("pacs.004-of", fmt.Sprint(payment, " ", int64(t.Amount)))
 }
 
-// original gives the id of the payment that a return is of, or else the answer that says why there is none.
-func (o *Outpost) original(ctx context.Context, t *iso20022.Transaction) (string, *api.Answer, error) {
-	if id := t.Return.ClearingReference; id != "" {
-		found, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
-		if err == nil && !fits(t, found.Entry) {
-			return "", invalid(api.ReasonNotFound, "%s doesn't have the amount, the accounts or the references that the return gives", id), nil
-		} else if err == nil {
-			return id, nil, nil
-		} else if reason, _ := o.Explain(err); reason == api.ReasonLost || reason == api.ReasonRemade { // the return may have outlasted it
-			return id, nil, nil
-		}
-		return "", nil, err
-	}
-	found, err := o.search(ctx, t)
-	switch {
-	case err != nil:
-		return "", nil, err
-	case len(found) == 0:
-		return "", invalid(api.ReasonNotFound, "no payment to this token's accounts has those references, amount and accounts, or its references have yet to arrive"), nil
-	case len(found) == 1:
-		return found[0].Id, nil, nil
-	}
-	// The return may have been made while there was only one.
+// traitsOf stands for a payment that a search has found. Its id would not do, since the next search finds a new one if a restore remakes it.
+func traitsOf(e *api.Entry) string {
+	return fmt.Sprint(e.From, " ", e.AmountMinor, " ", e.Uetr, " ", e.EndToEndId)
+}
+
+// ended reports whether a look-up failed since a restore has ended the id.
+func (o *Outpost) ended(err error) bool {
+	reason, _ := o.Explain(err)
+	return reason == api.ReasonLost || reason == api.ReasonRemade
+}
+
+// madeBefore gives the answer of a return that has been made of one of some payments. Sending it again would not
+// find that answer if the payment has a new id since, has got a twin, or was named in the other way.
+func (o *Outpost) madeBefore(ctx context.Context, t *iso20022.Transaction, payments ...*api.Entry) (_ *api.Answer, keysLost bool, _ error) {
 	asked := new(api.LookUpKeysRequest)
-	for _, e := range found {
-		asked.Keys = append(asked.Keys, &api.LookUpKeysRequest_Key{Payer: e.To, Key: returnKey(t, e.Id)})
+	for _, e := range payments {
+		for _, name := range []string{e.Id, traitsOf(e)} {
+			asked.Keys = append(asked.Keys, &api.LookUpKeysRequest_Key{Payer: e.To, Key: returnKey(t, name)})
+		}
 	}
 	earlier, err := o.LookUpKeys(ctx, asked)
-	for _, result := range earlier.GetResults() {
-		if id := result.GetEntry().GetRefundOf(); id != "" {
-			return id, nil, nil
+	for i, result := range earlier.GetResults() {
+		back, paid := result.Entry, payments[i/2]
+		if back.GetReturnReason() != t.Return.Reason.String() || back.AmountMinor != int64(t.Amount) || back.To != paid.From {
+			continue
 		}
+		if back.RefundOf != paid.Id { // a return keeps the old id of a payment that another outpost has remade
+			if _, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: back.RefundOf}); err == nil {
+				continue
+			} else if !o.ended(err) {
+				return nil, false, err
+			}
+		}
+		return &api.Answer{Outcome: api.OutcomeAccepted, Id: back.Id, Replayed: true, FinalPosition: earlier.FinalPosition}, false, nil
 	}
-	return "", invalid(ReasonAmbiguous, "%s and %s both have those references; give the payment's id as OrgnlClrSysRef", found[0].Id, found[1].Id), err
+	return nil, earlier.GetKeysLostUntil() != nil, err
 }
 
 // mostFound keeps the keys of a search's results within one look-up.
 const mostFound = 200
 
-// search lists the credits that a return may be of.
-func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []*api.Entry, _ error) {
-	search := &api.FindReferenceRequest{AllAccounts: true, Text: t.UETR}
-	if t.UETR == "" {
-		search.Text = t.ForPayee()
-	}
+// search lists the credits that a return may be of, and the outposts whose references are still on their way.
+func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []*api.Entry, awaited []string, _ error) {
+	search := &api.FindReferenceRequest{AllAccounts: true, Text: cmp.Or(t.UETR, t.ForPayee())}
 	for more := true; more && len(found) < mostFound; more = search.Page != "" {
 		page, err := o.FindReference(ctx, search)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, e := range page.Entries {
-			if e.Kind == entry.Payment.String() && e.RefundOf == "" && strings.HasPrefix(e.To, o.Name+":") && fits(t, e) && len(found) < mostFound {
+			if isCredit(e, o.Name) && fits(t, e) && len(found) < mostFound {
 				found = append(found, e)
 			}
 		}
-		search.Page = page.NextPage
+		if search.Page = page.NextPage; awaited == nil {
+			awaited = page.DetailsAwaited
+		}
 	}
-	return found, nil
+	return found, awaited, nil
+}
+
+// isCredit reports whether an entry is a payment that can be returned at an outpost.
+func isCredit(e *api.Entry, outpost string) bool {
+	return e.Kind == entry.Payment.String() && e.RefundOf == "" && strings.HasPrefix(e.To, outpost+":")
 }
 
 // fits reports whether an entry agrees with all that a return says of it, as far as the entry's details are here.
