@@ -53,8 +53,30 @@ Checks of the XML, with schemas from open-source repositories, none of them comm
 Roughly, eight Python threads sent 1,000 requests to one holder in 0.65 s, and paid them in 1.2 s. Listing 25 took 4 ms, and all 1,000 took 59 ms.
 Once they were paid, the empty list of open ones still took 36 ms, since a request stays in the calendar's list until it expires.
 
-The limit doesn't stop a bank from using many accounts. An operator can freeze those.
+The limit doesn't stop a bank from using many accounts. An operator can close those.
 
 ## What the simulator found
 
 Nothing in the ledger so far. Its first failures were the workload's: a freeze whose key was lost is made again on purpose, so the checker can't match freezes with answers after a restore, and those worlds now send them unrecorded.
+
+## Review
+
+Another model, which wrote none of this, read it and tried it on real processes.
+
+| Found | Fix |
+|---|---|
+| A pacs.004 with no `RtrId` took its key from the id that its search found. If a restore remade that payment, the same message returned a part twice. With an `RtrId` it got `RJCT`, though it had been made | The key comes from the payment's payer, amount and references, and keys are looked up first. Shown with a stand-in outpost: a real last disk remade nothing in the one try |
+| After a restore that lost keys and details, a return that had been made was `RJCT`, since its search found nothing. So was one whose references were on their way | Both are `PDNG`, with `match_in_doubt`. After such a restore, a reference that matches nothing is never rejected again |
+| A pacs.008 with long texts is paid in two batches. If the second failed, the error said nothing of the 7,378 payments in the first | The report keeps them, so the outcome is `unknown` |
+| Four kinds of XML took quadratic work, at the leader: a long name or namespace around many elements, a long field of the header, and many `Ccy`. Four files of 80 to 180 KB took 58 s in all, on a loaded machine | Bounds on each. They take 0.06 s |
+| The advice on `PDNG` was to send it again as it is, which never ends a possible duplicate. The advice on `RJCT` was a new `TxId`, which after `key_reused` pays twice | The manual and the command say what to do |
+
+These held: a restore from peers that lost keys and one answer, a restore from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
+
+200 accounts put 4,000 requests before one holder. A limit for each bank or outpost would bound that, but would let ten accounts shut out the holder's real landlord, so it stays by pair. Only staff and banks open accounts.
+An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked.
+
+`Checker.FreezesUnrecorded` is sound. It waives only the match of a freeze with an answer, in worlds that had no freezes before, and the replay still enforces each freeze.
+The simulator's client had been let off `account_closed` for freezes in every world, and now is only in those with returns.
+
+Not tried on real processes: a reopened account, a restore from the vault, a failover during a message, a join or a retirement.

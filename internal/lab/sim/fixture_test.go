@@ -60,6 +60,8 @@ type facts struct {
 	Format5Replays []ledger.Answer
 	// Format6 is stored from format 6 on.
 	Format6 *format6Facts
+	// Format7Replays is stored from format 7 on.
+	Format7Replays []ledger.Answer
 }
 
 const fixtureToken ledger.TokenID = 7
@@ -135,6 +137,9 @@ func (w *World) facts(format ledger.Format) facts {
 	if format >= ledger.Format6 {
 		f.Format6 = w.format6Facts(l)
 	}
+	if format >= ledger.Format7 {
+		f.Format7Replays = append(w.sendFormat7(inSnapshot), w.sendFormat7(inLog)...)
+	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
 		w.Must(err)
@@ -161,6 +166,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.storeFormat4(inSnapshot)
 	w.sendFormat5(inSnapshot)
 	w.storeFormat6(inSnapshot)
+	w.sendFormat7(inSnapshot)
 	w.Must(w.command(Near, ledger.Control{Credit: entry.OnArrival}))
 	w.Wait(w.Submit(w.Bulk(Far, 4200)))
 	w.Converge()
@@ -186,6 +192,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.storeFormat4(inLog)
 	w.sendFormat5(inLog)
 	w.storeFormat6(inLog)
+	w.sendFormat7(inLog)
 	shown := w.facts(format)
 	m.CutPower()
 	shown.Digest = w.replayedDigest(m)
