@@ -100,6 +100,7 @@ The machine is 51% busy before any backlog arrives, and 84% while nine replicas 
 | Mars's CPU, which follows the link since the groups are woven whole | 2.5 | 39.4 | 1.45 |
 
 So this design's floor is about **1.23**. With one replica the benchmark restarts the sender shortly before the return, which is our suspect for the 6 minutes.
+Repeats of live entries were our other guess, but they took under 6% of the silent link in a rough run with the same share of live load.
 
 **20 million accounts: the floor is 55.4 minutes, and the target 63.7.** The host starved our one run, so it gives no floor. Mars's hole closed at minute 49, and it then took in 2.9 million entries a second on 5 to 6 cores.
 Earth had Mars's entries only from minute 36 to 44, which looks like the wages' untraced wait, so Ceres began at 61 and ended with Mars.

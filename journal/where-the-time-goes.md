@@ -138,7 +138,7 @@ Ceres held the dark phase's payments within a light time of its end, so its late
 
 ## Three benchmarks, stage by stage
 
-These are one verified run each of 78b03f34, on 32 cores. **The host withheld a fifth of the CPU time that the last two asked for, so their times say little of the code.**
+These are one verified run each of 78b03f34, on 32 cores, with a script beside it that sampled each process. **The host withheld nearly a fifth of the CPU time that the last two asked for, so their times say little of the code.**
 [The floors](catch-up-floors.md) explains each miss, and what became of the suspicion above.
 
 | `bench conjunction` | `--wages 3000000 --payments 20000000 --replicas 1 --outposts 4` | `--accounts 20000000 --replicas 1 --payments 100000000` | `--payments 100000000` |
