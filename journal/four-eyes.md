@@ -77,6 +77,7 @@ Another model reviewed this. Its labels are model-labelled.
 | The retry of an atomic batch that had been paid was told that it needed approval, once the rule was on or its approval had expired | The same look-up |
 | A restore read the whole trail, which grows by 165 bytes with each of an operator's single payments | Files of 64 MiB that are cold once full, in the type that details had. A search strides back from the newest page, since a binary search would fetch a file from the middle of the history to list today's requests |
 | The record of a rotation, vouch or takeover was lost if its replica stopped before a majority returned, and a caller could avoid it by hanging up. Those calls are made when replicas are stopping | It waits in the replica's folder. It can still be lost in a crash between the change and that write, before the caller has an answer |
+| Requests for approval counted for nothing towards the next snapshot, so 140 MB of them stayed in the log, to be replayed by each restart and restore | Their bytes count as work |
 | The console told a clerk to send a key that they had never seen | It names the request, and the same form then pays |
 
 `bench capacity --outposts 1` ran on 32 cores, in turns, just before and at ff7b0efe. It pays with an operator's token. All runs verified.
@@ -90,4 +91,4 @@ Another model reviewed this. Its labels are model-labelled.
 Batches lose nothing that shows, and memory is the same. Single payments lose 19% between the two runs with like withholding, and a third at the medians. That is more than the microsecond above explains, and was not traced.
 The suspects are the log's commands, which are twice as long, and the page that the apply loop writes after every 25 records. Holders, gateways and banks make no such records, but no benchmark pays as they do.
 
-Reading found no way round `oneIsEnough`, and none to use an approval twice or to confuse the tally's two counts. Not tried: a trail of over 64 MiB on real processes, and a restore from a copy in format 6 after the rule was turned on.
+Reading found no way round `oneIsEnough`, and none to use an approval twice or to confuse the tally's two counts. Not tried: a restore with a cold trail on real processes, and a restore from a copy in format 6 after the rule was turned on.

@@ -412,6 +412,9 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	case formats.ControlCommand:
 		answer, err = l.applyOverseen(index, c.control)
 		l.logControl(&c, answer)
+		if c.control.Act != nil { // a request for approval can take megabytes
+			l.work += len(c.body) / bytesPerWork
+		}
 	case formats.TailCommand:
 		l.mu.Lock()
 		l.recovery.Mark(c.body)

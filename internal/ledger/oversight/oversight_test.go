@@ -3,6 +3,7 @@ package oversight_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,4 +93,13 @@ func TestTheStateDoesNotGrowWithTheTrail(t *testing.T) {
 	}
 	Want(t, "the records after a crash", count, 3+9*(oversight.MaxRequests+10))
 	Want(t, "the rule", open.Rule.On, true)
+}
+
+func TestALongRequestBringsTheNextSnapshotNearer(t *testing.T) {
+	d := underTheRule(t)
+	d.UntilSnapshot()
+	last := d.LastSnapshot.Index
+	Must(t, d.ask("ann", strings.Repeat("row ", 16<<10)))
+	d.Tick(time.Second)
+	Want(t, "a snapshot has followed it", d.LastSnapshot.Index > last, true)
 }
