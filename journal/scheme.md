@@ -71,12 +71,13 @@ Another model, which wrote none of this, read it and tried it on real processes.
 | Four kinds of XML took quadratic work, at the leader: a long name or namespace around many elements, a long field of the header, and many `Ccy`. Four files of 80 to 180 KB took 58 s in all, on a loaded machine | Bounds on each. They take 0.06 s |
 | The advice on `PDNG` was to send it again as it is, which never ends a possible duplicate. The advice on `RJCT` was a new `TxId`, which after `key_reused` pays twice | The manual and the command say what to do |
 
-These held: a restore from peers that lost keys and one answer, a restore from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
+These held: a leader killed during a pacs.008 of 30,000 and during a pacs.004 of 60, a restore from peers that lost keys and one answer, restores from the vault and from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
 
 200 accounts put 4,000 requests before one holder. A limit for each bank or outpost would bound that, but would let ten accounts shut out the holder's real landlord, so it stays by pair. Only staff and banks open accounts.
+A search can't see a credit whose details a restore has lost, so a later credit with the same reference is its only match. A return should give a UETR, an id or the accounts.
 An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked.
 
 `Checker.FreezesUnrecorded` is sound. It waives only the match of a freeze with an answer, in worlds that had no freezes before, and the replay still enforces each freeze.
 The simulator's client had been let off `account_closed` for freezes in every world, and now is only in those with returns.
 
-Not tried on real processes: a reopened account, a restore from the vault, a failover during a message, a join or a retirement.
+Not tried on real processes: a reopened account, a join or a retirement.
