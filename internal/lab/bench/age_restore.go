@@ -22,11 +22,14 @@ func (a *ageing) timeRestore() error {
 		return nil
 	}
 	a.enter("restore", "timing a restore from the vault")
-	if err := a.growToSnapshot(); err != nil {
-		return err
-	}
-	if err := a.awaitVault(); err != nil {
-		return err
+	// A restore reads the files that are new in the vault's last snapshot. The first round lets the vault catch up, so those are as many at every size.
+	for range 2 {
+		if err := a.growToSnapshot(); err != nil {
+			return err
+		}
+		if err := a.awaitVault(); err != nil {
+			return err
+		}
 	}
 	var names []string
 	for _, p := range a.replicas[0] {
