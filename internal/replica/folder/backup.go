@@ -7,14 +7,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/base/disk"
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/vault"
 )
@@ -125,11 +126,17 @@ func (b *Backup) verifyData(ctx context.Context, data string) error {
 	return err
 }
 
-// inParallel is vault.Vault.Parallel for a command that has no runtime.
+// leastReaders don't depend on the cores, since they mostly wait for the store and the disk. Each holds an extent.
+const leastReaders = 16
+
+// inParallel is vault.Vault.Parallel for a command.
 func inParallel(n int, f func(i int)) {
-	runtime := loop.NewReal()
-	defer runtime.Stop()
-	runtime.Parallel(n, f)
+	var readers errgroup.Group
+	readers.SetLimit(max(leastReaders, runtime.GOMAXPROCS(0)))
+	for i := range n {
+		readers.Go(func() error { f(i); return nil })
+	}
+	_ = readers.Wait() // none fails
 }
 
 // interruptible is a file system whose files can't be read once a context has ended.

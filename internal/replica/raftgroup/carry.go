@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -168,6 +169,9 @@ type Layer struct {
 	log *raftlog.Log
 	// left has the files that the copy goes without.
 	left map[string]bool
+	// folders has those that Create has made, under mu. Finish syncs each once, for all its files.
+	mu      sync.Mutex
+	folders []string
 }
 
 // NewLayer begins a copy, in a folder that holds none, of the snapshot at a point.
@@ -181,29 +185,34 @@ func NewLayer(fs vfs.FS, dir string, snapshot raftlog.Point) (*Layer, error) {
 	return l, err
 }
 
-// Create makes one of the snapshot's files, which is durable once it is closed. Calls may overlap.
+// Create makes one of the snapshot's files, which must be closed before Finish. Calls may overlap.
 func (l *Layer) Create(name string) (io.WriteCloser, error) {
 	if !transfer.Valid(disk.File{Name: name}) {
 		return nil, disk.Corruptf("a snapshot can't list %q", name)
 	}
 	fs := l.to.fs
 	path := fs.PathJoin(l.to.state(0), name)
-	if err := disk.MakeDir(fs, fs.PathDir(path)); err != nil {
+	if err := l.makeFolder(fs.PathDir(path)); err != nil {
 		return nil, err
 	}
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	return laidFile{file, fs, path}, err
+	return laidFile{file}, err
 }
 
-type laidFile struct {
-	vfs.File
-	fs   vfs.FS
-	path string
+func (l *Layer) makeFolder(dir string) (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.folders, dir) {
+		if err = disk.MakeDir(l.to.fs, dir); err == nil {
+			l.folders = append(l.folders, dir)
+		}
+	}
+	return err
 }
 
-func (f laidFile) Close() error {
-	return errors.Join(f.Sync(), f.File.Close(), disk.SyncDir(f.fs, f.fs.PathDir(f.path)))
-}
+type laidFile struct{ vfs.File }
+
+func (f laidFile) Close() error { return errors.Join(f.Sync(), f.File.Close()) }
 
 // Append adds the next entries. The committed ones must come first.
 func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
@@ -271,7 +280,11 @@ func (l *Layer) Finish(description []byte) error {
 	for i, f := range s.files { // a file that has been laid may be its last copy, so it must be verified again before it leaves
 		s.files[i].Archived = f.Archived && l.left[f.Name]
 	}
-	if err := errors.Join(l.log.Close(), disk.MakeDir(l.to.fs, l.to.state(0))); err != nil {
+	err = errors.Join(l.log.Close(), disk.MakeDir(l.to.fs, l.to.state(0)))
+	for _, dir := range l.folders {
+		err = errors.Join(err, disk.SyncDir(l.to.fs, dir))
+	}
+	if err != nil {
 		return err
 	}
 	return l.to.writeSnapshot(s)

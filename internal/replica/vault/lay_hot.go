@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,34 +50,14 @@ func (r *reading) wanted(m *manifest, description []byte) (_ *manifest, err erro
 	for _, f := range m.Files {
 		recent[f.Name] = true
 	}
-	var unread error
-	var leftIn [shards]int
-	sizes, read := map[string]int64{}, map[*settled]bool{}
-	note := func(files []file) {
-		for _, f := range files {
-			sizes[f.Name] = f.size()
-		}
-	}
-	if before != nil {
-		note(before.Files)
+	sizes, err := r.sizesBefore(m, before)
+	if err != nil {
+		return nil, err
 	}
 	r.left, err = to.Defer(description, func(f transfer.File) bool {
-		if before == nil || f.Archived {
-			return true
-		}
-		now, then := m.settledIn(shardOf(f.Name)), before.settledIn(shardOf(f.Name))
-		if !recent[f.Name] && now != nil && then != nil && *now == *then {
-			return true
-		}
-		if _, known := sizes[f.Name]; !known && !read[then] {
-			files, err := r.vault.getSettled(then)
-			if read[then] = true; !damaged(err) {
-				unread = cmp.Or(unread, err)
-			}
-			note(files)
-		}
-		return sizes[f.Name] == f.Size
+		return before == nil || f.Archived || !recent[f.Name] && m.sharesList(before, shardOf(f.Name)) || sizes[f.Name] == f.Size
 	})
+	var leftIn [shards]int
 	for name := range r.left {
 		if !recent[name] {
 			leftIn[shardOf(name)]++
@@ -84,7 +65,45 @@ func (r *reading) wanted(m *manifest, description []byte) (_ *manifest, err erro
 	}
 	rest := *m
 	rest.Settled = slices.DeleteFunc(slices.Clone(m.Settled), func(s settled) bool { return leftIn[s.List.shard()] == s.Files })
-	return &rest, cmp.Or(err, unread)
+	return &rest, err
+}
+
+func (m *manifest) sharesList(other *manifest, s shard) bool {
+	own, theirs := m.settledIn(s), other.settledIn(s)
+	return own != nil && theirs != nil && *own == *theirs
+}
+
+// sizesBefore gives the sizes that an earlier snapshot, if any, has for m's files, but for those in lists that the two share. A damaged list counts as empty.
+func (r *reading) sizesBefore(m, before *manifest) (map[string]int64, error) {
+	if before == nil {
+		return nil, nil
+	}
+	sizes := map[string]int64{}
+	note := func(files []file) {
+		for _, f := range files {
+			sizes[f.Name] = f.size()
+		}
+	}
+	note(before.Files)
+	var hasNew [shards]bool
+	for _, f := range m.Files {
+		if _, known := sizes[f.Name]; !known {
+			hasNew[shardOf(f.Name)] = true
+		}
+	}
+	var mu sync.Mutex
+	var failure error
+	r.vault.parallel(len(before.Settled), func(i int) {
+		if list := &before.Settled[i]; hasNew[list.List.shard()] || !m.sharesList(before, list.List.shard()) {
+			files, err := r.vault.getSettled(list)
+			mu.Lock()
+			defer mu.Unlock()
+			if note(files); !damaged(err) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+	})
+	return sizes, failure
 }
 
 // snapshotBefore gives the last snapshot before this one that can be read, or nil if there is none.

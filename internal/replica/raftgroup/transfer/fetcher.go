@@ -336,7 +336,10 @@ func (t *fetch) store(p *piece) (err error) {
 		return t.list()
 	}
 	t.whole[f.Name] = f
-	return errors.Join(c.FS.RemoveAll(path+longerSuffix), disk.SyncDir(c.FS, c.FS.PathDir(path)))
+	if err := c.FS.RemoveAll(path + longerSuffix); err != nil || f.Size < c.ChunkBytes {
+		return err // prune syncs the folders at the end, and until then a small file is fetched again as quickly as its name is synced
+	}
+	return disk.SyncDir(c.FS, c.FS.PathDir(path))
 }
 
 // list reads the head, and sets aside the files that need nothing.

@@ -17,10 +17,10 @@ type output struct {
 	writes int
 }
 
-// openOutput keeps what the file has.
+// openOutput keeps what the file has. Its name is not durable before the folder is synced.
 func openOutput(fs vfs.FS, path string) (o *output, err error) {
 	o = &output{fs: fs, path: path}
-	if sizeOf(fs, path) < 0 {
+	if sizeOf(fs, fs.PathDir(path)) < 0 {
 		o.file, err = create(fs, path)
 	} else {
 		o.file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
