@@ -117,7 +117,7 @@ type Options struct {
 	// TokenBytes is how much of the tokens' records is gathered in memory before it is written.
 	TokenBytes int
 	Dated      dating.Options
-	// FilePages is the pages in each file of details or of the audit trail. Only tests set it, alike for all replicas.
+	// FilePages is the pages in each file of details, of banks' keys or of the audit trail. Only tests set it, alike for all replicas.
 	FilePages int64
 	// Memory is the replica's budget, from which the ledger and its stores take their shares.
 	Memory *memory.Budget
@@ -304,7 +304,7 @@ func (l *Ledger) openStores(saved *savedState) (err error) {
 	if err := l.releaser.Open(l.fs, l.fs.PathJoin(c.Dir, datedDir), datedOptions, l.mu.RLocker()); err != nil {
 		return err
 	}
-	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir)); err != nil {
+	if err := l.batches.KeyLog.Open(l.fs, l.fs.PathJoin(c.Dir, banksDir), c.Options.FilePages); err != nil {
 		return err
 	}
 	if err := l.overseer.Open(l.fs, l.fs.PathJoin(c.Dir, trailDir), c.Options.FilePages); err != nil {

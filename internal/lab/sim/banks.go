@@ -33,6 +33,7 @@ type bankClient struct {
 
 // AddBanks gives every outpost a bank.
 func (w *World) AddBanks(restores bool) {
+	w.Options.Ledger.FilePages = 2
 	accounts, err := entry.ParseAccountRanges("1,5-8,1000-1999")
 	w.Must(err)
 	for home := range entry.Outpost(len(w.Outposts)) {

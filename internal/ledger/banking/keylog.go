@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/storage/keys"
 	"meridian.example/meridian/internal/storage/pagelog"
@@ -17,30 +18,29 @@ import (
 // KeysPart is the KeyLog's part of the ledger. It has no commands.
 var KeysPart = part.Define[KeyLog, struct{}]("bank_keys")
 
-const keysFile = "keys"
-
 // KeyLog has the keys of the entries that banks' accounts have made, in the entries' order, since the key store
 // finds only an entry by its key. Like that store it names entries by serial, so no restore needs to change it.
 //
 // A page has pairs: a place less the one before it in the page, and the key's compact text behind its length.
 // A copy of a KeyLog can be read beside later changes.
 type KeyLog struct {
-	file  pagelog.Log
-	pages int64
-	// sum is the hash of those pages, and tail is the next one so far.
+	files keyFiles
+	// sum is the hash of their pages, and tail is the next one so far.
 	sum  uint64
 	tail []byte
 	last uint64
 }
 
-// Open opens or creates the log's file in dir.
-func (k *KeyLog) Open(fs vfs.FS, dir string) error { return k.file.Open(fs, dir, keysFile, k.pages) }
+// Open opens or creates the log's files in dir. filePages may be 0, except in tests.
+func (k *KeyLog) Open(fs vfs.FS, dir string, filePages int64) error {
+	return k.files.open(fs, dir, filePages)
+}
 
-// Close closes the file, if it is open.
-func (k *KeyLog) Close() error { return k.file.Close() }
+// Close closes the files, if they are open.
+func (k *KeyLog) Close() error { return k.files.close() }
 
-// Sync makes the log's pages durable, and lists its file if there are any.
-func (k *KeyLog) Sync() ([]disk.File, error) { return k.file.Checkpoint(keysFile, k.pages) }
+// Sync makes the log's pages durable, and lists their files.
+func (k *KeyLog) Sync() ([]disk.File, error) { return k.files.sync() }
 
 // placeOf tells the key with which a payee has ended a hold from a payer's, since the two may be of different banks.
 func placeOf(serial uint64, byPayee bool) uint64 {
@@ -51,17 +51,17 @@ func placeOf(serial uint64, byPayee bool) uint64 {
 }
 
 // Add records the key of the stream's newest entry, as keys.AppendText wrote it.
-func (k *KeyLog) Add(serial uint64, key []byte, byPayee bool) error {
+func (k *KeyLog) Add(serial uint64, key []byte, byPayee bool, format formats.Format) error {
 	place := placeOf(serial, byPayee)
 	if place <= k.last { // the log can only be searched while it is in order
 		return nil
 	}
 	const longestLead = 10 + 1
 	if len(k.tail)+longestLead+len(key) > pagelog.Capacity {
-		if err := k.file.Put(k.pages, k.tail); err != nil {
+		if err := k.files.put(k.tail, format >= formats.V7); err != nil {
 			return err
 		}
-		k.pages, k.sum, k.tail = k.pages+1, k.Hash(), make([]byte, 0, pagelog.Capacity)
+		k.sum, k.tail = k.Hash(), make([]byte, 0, pagelog.Capacity)
 	}
 	if len(k.tail) == 0 {
 		k.last = 0
@@ -86,20 +86,27 @@ func (k *KeyLog) Hash() uint64 {
 
 // Freeze implements part.Large.
 func (k *KeyLog) Freeze() func() []byte {
-	data := wire.Bytes(wire.Uint(wire.Uint(wire.Uint(nil, uint64(k.pages)), k.sum), k.last), k.tail)
+	data := wire.Bytes(wire.Uint(wire.Uint(wire.Uint(nil, uint64(k.files.inEarlier)), k.sum), k.last), k.tail)
+	if k.files.inLater > 0 {
+		data = wire.Uint(data, uint64(k.files.inLater))
+	}
 	return func() []byte { return data }
 }
 
 // Load implements part.Large.
 func (k *KeyLog) Load(data []byte) error {
 	r := wire.Reader{Rest: data}
-	k.pages, k.sum, k.last, k.tail = int64(r.Below(1<<50)), r.Uint(), r.Uint(), append([]byte(nil), r.Bytes()...)
+	k.files.inEarlier, k.sum, k.last, k.tail = int64(r.Below(1<<50)), r.Uint(), r.Uint(), append([]byte(nil), r.Bytes()...)
+	if len(r.Rest) > 0 {
+		k.files.inLater = int64(r.Below(1 << 50))
+	}
 	return r.Close()
 }
 
-// KeyFinder reads a KeyLog in the order of its entries.
+// KeyFinder reads a KeyLog in the order of its entries. It must be closed.
 type KeyFinder struct {
-	Log KeyLog
+	Log  KeyLog
+	file pagelog.Reader
 	// next is the page after the one that rest is of. place and key are the pair that was read last, and asked is the last place looked for.
 	next         int64
 	rest         wire.Reader
@@ -107,11 +114,14 @@ type KeyFinder struct {
 	key          []byte
 }
 
+// Close closes the file that it read last.
+func (f *KeyFinder) Close() { f.file.Close() }
+
 // AppendKey appends the key of the entry that has a serial, if the log has it from that party. It is quickest with serials that rise.
 func (f *KeyFinder) AppendKey(dst []byte, serial uint64, byPayee bool) (_ []byte, err error) {
 	place := placeOf(serial, byPayee)
 	if place < f.asked {
-		*f = KeyFinder{Log: f.Log}
+		*f = KeyFinder{Log: f.Log, file: f.file}
 	}
 	f.asked = place
 	for searched := false; f.place < place; {
@@ -121,19 +131,19 @@ func (f *KeyFinder) AppendKey(dst []byte, serial uint64, byPayee bool) (_ []byte
 		}
 		// Reading on costs less than a search, unless there may be more than a few pages to pass.
 		const near = 1024
-		if !searched && f.next <= f.Log.pages && (f.next == 0 || place-f.place > near) {
-			after, err := f.Log.file.Search(f.Log.pages, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > place })
+		if !searched && f.next <= f.Log.files.pages() && (f.next == 0 || place-f.place > near) {
+			after, err := f.Log.files.search(&f.file, func(page []byte) bool { return (&wire.Reader{Rest: page}).Uint() > place })
 			if f.next, searched = max(f.next, after-1), true; err != nil {
 				return dst, err
 			}
 		}
 		switch {
-		case f.next > f.Log.pages:
+		case f.next > f.Log.files.pages():
 			return dst, nil
-		case f.next == f.Log.pages:
+		case f.next == f.Log.files.pages():
 			f.rest.Rest = f.Log.tail
 		default:
-			if f.rest.Rest, err = f.Log.file.Get(f.next); err != nil {
+			if f.rest.Rest, err = f.Log.files.get(&f.file, f.next); err != nil {
 				return dst, err
 			}
 		}

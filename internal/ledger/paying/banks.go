@@ -40,7 +40,7 @@ func (ba *Applier) logKeys(b *request.LoggedBatch, answers []request.Answer) (er
 	banks := ba.Own.Banks
 	for i := 0; i < len(answers) && len(banks.Banks) > 0 && err == nil; i++ {
 		if a := &answers[i]; a.Outcome == request.Accepted && !a.Replayed && (b.Bank.ID != 0 || banks.Of(b.Rows[i].Scope().Number()) != nil) {
-			err = ba.KeyLog.Add(ba.Keys.Drops.Serial(a.Number), b.KeyText(i), b.Rows[i].ByPayee)
+			err = ba.KeyLog.Add(ba.Keys.Drops.Serial(a.Number), b.KeyText(i), b.Rows[i].ByPayee, ba.Format.Get())
 		}
 	}
 	return err

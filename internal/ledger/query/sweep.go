@@ -123,6 +123,7 @@ func (w *sweep) findMore(s entry.Outpost, st *sweptStream, last entry.Number) er
 // addKeys gives their keys to the rows that the sweep's own accounts have made.
 func (w *sweep) addKeys(rows []Row) (err error) {
 	finder := banking.KeyFinder{Log: w.keyLog}
+	defer finder.Close()
 	var all strings.Builder // its strings stay as they are while it grows
 	var space [entry.MaxKeyBytes]byte
 	for i := range rows {
