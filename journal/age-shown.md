@@ -103,7 +103,7 @@ These are calculations, for an outpost that made 20 billion of them.
 | | Time-ordered keys | Random keys |
 |---|---|---|
 | Read before a vote | The open table of keys, and each stream's open segment: about 1 GB | 580 GB more |
-| A wiped replica votes | Seconds | **22 minutes**, at the 440 MB/s between the two sizes above |
+| A wiped replica votes | Seconds, but see [what was still hot](#what-was-still-hot) | **22 minutes**, at the 440 MB/s between the two sizes above |
 | A restored outpost pays | Seconds, if it grows no more than with the files above | **37 minutes**, at 265 MB/s |
 | The largest outpost, with 35% | The same | **An hour, and 100 minutes** |
 | The rest is filled in | 1.3 TB at 250 MB/s: 90 minutes | 0.7 TB |
@@ -123,3 +123,59 @@ That was not built. Such tables are merged all the time, and two of the ways to 
 
 These still read a cold stream, to find the incarnation in which the payee was opened. Comparing the opening's stamp with the cuts' floors would need no read. But a tail that is made again in place lies below its floor,
 so the two can differ, and logs of format 6 must replay as they ran. It remains a known issue.
+
+## Review
+
+Another model wrote this part. It read the budget of merges, `transfer.Pin` with `Source.hasDropped`, and `needed`, and found no way in which they lose a key or delete a file that is read.
+A merge that waits keeps its inputs in use, and a snapshot is published before the machine may delete what it drops. The changed tests are as strict as before, since `settle` differs only during an absence.
+It ran no new faults on real processes for these rules.
+
+One flaw is left, and only with the small segments of tests. In a stream's first 512 blocks, `needed` lets some blocks be cold that train the model after the next. A replica that lacks them would close to fetch them.
+
+### Where a restore's time went
+
+The restore was traced with `strace`, on three busy cores, with small files and SeaweedFS.
+
+| | 3.7 million payments | 21 million |
+|---|---|---|
+| Segments; tables of keys read first | 603; 11 | 855; 15 |
+| Requests for files; for the log | 1,306; 124 | 1,887; 410 |
+| The points, balances and samples of the history, MB | 0.7 | 4.6 |
+| The audit trail, MB | 2.2 | 12.9 |
+
+- Most of what it reads is new in the vault's last snapshot. At the larger size the vault was further behind the load, which is the benchmark's doing. It now lets the vault catch up twice.
+- Each file cost three syncs, with only as many files at a time as there were cores. So the time followed the disk's neighbours: 3 s at one size and 62 s at the other, when a sync took about 40 ms.
+  A file now costs one sync, with at least 16 at a time. A replica that fetches a small file from a peer also syncs once in place of three times.
+- Up to 256 lists of the snapshot before were read one after another. They are now read side by side.
+- A second restore also reads the log of the first one's lineage, and every restore reads its own log twice. That is unchanged.
+
+Then each benchmark ran **once**, alone on the machine of 32 cores. The time allowed no more runs, and none of the code before. So **no change's gain is known by itself,** nor how much came from being alone.
+
+| | Usual files: 14; 141 million | Small files, S3: 485; 10,440 files |
+|---|---|---|
+| A restored outpost takes a payment, s | 2.4; 2.9 | 4.9; 5.8 |
+| The command's part, s | 0.6; 0.8 | 1.2; **2.1** |
+| Read from the vault first, MB | 299; 328 | 75; **123** |
+| p99 at rest, ms | 3.6; 4.5 | 4.1; 4.7 |
+| In a restart | **9.4**; 6.1 | 7.5; 7.9 |
+| In a return | **9.8**; 6.8 | **12.1**; **9.7** |
+| In a mend | 5.8; 4.7 | **8.5**; 6.7 |
+| In a rebuild | **15.5**; 5.9 | 5.9; 5.4 |
+
+The p99s of 111 and 20 ms at 141 million did not come back, and none is much worse at the larger size. But six of those sixteen recoveries passed twice the p99 at rest, and that is not traced.
+
+### What was still hot
+
+The trace showed files that grow for ever and were never cold, which the calculation above had left out.
+
+| File | Bytes | At ten years | Now |
+|---|---|---|---|
+| `banks/keys` | About 19 for each payment from a bank's account, by calculation. The benchmark has no banks | 380 GB, as bad as random keys | From format 7 it goes on in files of 64 MiB, and all but the last two are cold. A search for a recent key reads no cold page |
+| The audit trail | A record for each call of an operator | | Its own review made it cold |
+| `history/points`, `balances` and `samples` | 0.23 for each payment of the whole network | 37 GB, or over two minutes | **Still hot** |
+
+Those last three can be cut into files likewise. But a restore that moves the history back copies all of them within one command, and would then need every cold byte. It must first learn to keep the files that lie before its cut. That was not built.
+
+### Guards
+
+These were left as they are. A restore from peers must bring every entry over a link before it knows the balances, so it grows with age whatever its guards do. At 2 Mbit/s they add 3%.
