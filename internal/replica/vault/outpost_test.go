@@ -90,12 +90,13 @@ func (o *outpost) addTo(v *vault.Vault) (vault.Added, error) {
 	return v.Add(context.Background(), vault.Lineage{ID: lineage}, o.fs, "/data", true)
 }
 
-// restored gives the content that a machine would have, started from what the vault lays out.
+// restored gives the content that a machine would have, started from what the vault lays out, after a power cut.
 func restored(v *vault.Vault, lineage uint64) (content []byte, laid vault.Laid, err error) {
-	fs := vfs.NewMem()
+	fs := vfs.NewCrashableMem()
 	if laid, err = v.Lay(context.Background(), lineage, fs, "/copy"); err != nil {
 		return nil, laid, err
 	}
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	must(0, raftgroup.Verify(fs, "/copy", laid.Last.Index))
 	err = raftgroup.Scan(fs, "/copy", func(dir string, s *raftgroup.Snapshot) error {
 		if s != nil {
