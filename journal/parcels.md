@@ -57,5 +57,5 @@ The ledger's parcels take about 24 bytes a payment, so real ones should come soo
 ## What is left
 
 - New parcels use one lit path. While none is lit they go to every outpost with a link to the destination, since a mute Mars on Ceres's link got none of Earth's.
-  So Ceres and earth-2 now carry them through a conjunction too. In that case's small test all come within 3.5 hours, where Ceres's own took about one and the rest never came.
+  So Ceres and earth-2 now carry them through a conjunction too. In that case's small test Earth's now come in 3.4 hours, where they never came. But Ceres's own take 2.5, where they took 0.5, and Luna's over 5 ([the review](sheaves.md#a-second-review)).
 - If Mars is mute, details lag by about the time that 9% of the link needs for all that it has not reported.

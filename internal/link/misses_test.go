@@ -11,7 +11,6 @@ import (
 // docs/performance.md lists each kind. Most take minutes, so CI runs a quick one of each kind (known_issues_test.go).
 var knownMisses = map[string]float64{
 	"TestAnyLinkDeliversNearItsFloor/489":                    1.3,
-	"TestFullFlap/narrow/forward/lit=60,dark=30":             1.02,
 	"TestFullOutage/reference/for=2m0s/both/before=11m0s":    1.5,
 	"TestFullOutage/reference/for=2m0s/forward/before=11m0s": 1.5,
 	"TestFullOutage/reference/for=30s/both/before=30m0s":     1.45,
