@@ -161,6 +161,29 @@ But sheaves and lost data add 460. Portions and whole weaves must stay while a n
 Three outposts ran as real processes, with 120,000 payments in a blackout, and then two links back, of which one flapped. Mars ran 09e19816 in one run, and the other two did in a second. Both verified.
 A restore that cuts half of a sheaf's stream is tested only in the link simulation. Its pile stayed for ever at a replica that restarted meanwhile, and now goes after 16 days.
 
+## A second review
+
+Another model read the changes above, the inbox's order and the assembly, and ran single seeds of the link simulation. It ran no real processes, and found nothing that fails to arrive.
+
+**Details for a mute Mars are slower than their floor explains.** The test's limit had gone from 1 hour to 4, and it left out Luna. Its 7 MB would fit in 83 minutes of 9% of the link.
+
+| Minutes after the entries | Ceres's own | Earth-1's | Earth-2's | Luna's |
+|---|---|---|---|---|
+| Before relays carried them | 31 | Not in 300 | Not in 300 | Not in 300 |
+| Now | 149 | 201 | 202 | Between 300 and 330 |
+
+The first lap brought little in over an hour, and each later one takes 115 minutes. One small group of Luna's missed the second lap, and we did not trace why. The limit of an hour is back, as a known issue.
+The test now also requires that the relays drop their files once Mars reports.
+
+| Run again | Result |
+|---|---|
+| `TestFullFlap/narrow`, 24 cases | All are within their limits. The marked one takes 1.266 times its floor, so its mark is gone |
+| `TestFullOutage/narrow`, 72 cases; `drawn/3` and `drawn/7`; the relay with 3 hours left and no plan | All pass |
+| `TestFullParcels/100-million` | It passes, with all details in 67 minutes. But entries stand still for 24 minutes with details, against 9 without, which we did not trace |
+| The erasure code with AVX2 turned off, and with `purego` | It passes, with the same fixed parity |
+
+The reference cases of the first two, and the other three relay cases, were not run, so their marks may be out of date.
+
 ## What is left
 
 - Random spells take 1.11, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
