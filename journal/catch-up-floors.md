@@ -129,3 +129,15 @@ We changed nothing for those.
 - The apply loop still goes account by account when a closing withdraws advices, and for a chunk's news to accounts with later credits or a withdrawn advice.
 - With millions of accounts advised, a sender goes through all the chunks at every tick. That took a tenth of earth-1's CPU (rough).
 - A step that writes a whole advice holds up finality at its author.
+
+## Review
+
+A second model read the changes to money and steps, and found no fault. These runs were on real processes, with three outposts.
+
+- With a third outpost dark, two paid each other 10^17 minor units 400 times on arrival, so the sums passed 64 bits. Balances were exact after two failovers and a restart.
+- Mars caught up on 200,000 payments of up to 2^36, and one of 10^17. Accounts could spend their advised totals and no cent more. Five that were sampled stayed exact through a failover, a restart and a restore from the vault.
+- The released program began such a catch-up and was killed. This one resumed it with the same balances, and `verify` passed.
+- Mars took in 100,000 openings through a failover, and could then pay one of the last.
+
+No test had several readers in one shard at once. `TestNeighboursGoAheadOfTheirShardOnce` now does, after a checkpoint that is cut part of the way through a page.
+Not tried: both releases in one outpost, a restore that loses entries, and more seeds of the simulations.
