@@ -55,8 +55,8 @@ func (o *operator) requireVerified(files ...string) {
 	}
 }
 
-// resign changes a receipt, and signs it with the newest key in a replica's folder.
-func (o *operator) resign(from, to string, disk *folder.Replica, change func(*receipt.Receipt)) {
+// resign changes a receipt, signs it with the newest key in a replica's folder, and writes it to the file "false".
+func (o *operator) resign(from string, disk *folder.Replica, change func(*receipt.Receipt)) {
 	text, err := os.ReadFile(o.path(from))
 	o.check(err)
 	r, err := receipt.Peek(string(text))
@@ -64,10 +64,10 @@ func (o *operator) resign(from, to string, disk *folder.Replica, change func(*re
 	change(r)
 	jws, err := r.Sign(uint32(disk.Keys.View().InUse), disk.Keys.View().Signer(disk.Keys.View().InUse))
 	o.check(err)
-	o.write(to, jws)
+	o.write("false", jws)
 }
 
-// Ceres has no link to Mars, so it hears of Mars's keys only through Earth.
+// Ceres has no link "false" Mars, so it hears of Mars's keys only through Earth.
 func TestReceiptsAcrossAFailoverAndChangesOfKeys(t *testing.T) {
 	o := newRunbookOn(t, threeOutposts)
 	first := o.signedPayment("first", "mars:1 earth:1", "mars", "final")
@@ -75,9 +75,9 @@ func TestReceiptsAcrossAFailoverAndChangesOfKeys(t *testing.T) {
 	o.run("receipt keys --out kept.json", 0, "")
 	oldDisk, err := folder.Load(o.path(".meridian/mars-1"))
 	o.check(err)
-	o.resign("first", "false", oldDisk, func(r *receipt.Receipt) { r.AmountMinor++ })
+	o.resign("first", oldDisk, func(r *receipt.Receipt) { r.AmountMinor++ })
 	o.run("verify --receipts false", 1, "its amount is")
-	o.resign("first", "false", oldDisk, func(r *receipt.Receipt) { r.Hash = strings.Repeat("0", 64) })
+	o.resign("first", oldDisk, func(r *receipt.Receipt) { r.Hash = strings.Repeat("0", 64) })
 	o.run("verify --receipts false", 1, "a signed receipt")
 
 	o.run("fault kill mars/leader", 0, "")
@@ -93,7 +93,7 @@ func TestReceiptsAcrossAFailoverAndChangesOfKeys(t *testing.T) {
 	o.awaitReceiptKeys("ceres", listing("ceres/0 earth/0 mars/0< mars/1"))
 	o.requireVerified("first", "failover", "rotated")
 	o.signedPayment("later", "mars:1 earth:1", "mars", "accepted")
-	o.resign("later", "false", oldDisk, func(*receipt.Receipt) {})
+	o.resign("later", oldDisk, func(*receipt.Receipt) {})
 	o.run("receipt verify false --keys keys.json", 1, "had been replaced")
 
 	o.run("keys rotate mars --now --timeout 2m", 0, "generation 2")
@@ -143,7 +143,7 @@ func TestReceiptsAcrossAJoinAMoveAndARetirement(t *testing.T) {
 	o.signedPayment("unmoved", "mars:1 earth:1", "mars", "final")
 	o.awaitReceiptKeys("vesta", listing("ceres/0< ceres/1 earth/0 mars/0 vesta/1"))
 	o.requireVerified("founder", "leaver", "newcomer", "unmoved")
-	o.resign("unmoved", "false", leaversDisk, func(r *receipt.Receipt) { r.Outpost = "ceres" })
+	o.resign("unmoved", leaversDisk, func(r *receipt.Receipt) { r.Outpost = "ceres" })
 	o.run("receipt verify false --keys keys.json", 1, "had retired")
 
 	o.loseMarsSite()

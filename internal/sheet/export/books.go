@@ -2,6 +2,7 @@ package export
 
 import (
 	"strconv"
+	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
@@ -11,6 +12,9 @@ import (
 // LineHeader is the header of the CSV that AppendLine writes.
 const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key" + lastColumns
 
+// afterBalance is the empty cells that end a line which has only a balance.
+var afterBalance = strings.Repeat(",", strings.Count(LineHeader[strings.Index(LineHeader, "balance"):], ",")) + "\n"
+
 // AppendLine appends a line of one of many statements as CSV. r is the line's entry, if it has one.
 func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 	b = e.AppendText(append(append(b, line.Account.Account...), ','), line.Account.Name)
@@ -19,7 +23,7 @@ func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
 		if line.Closing {
 			kind = ",closing_balance,,"
 		}
-		return append(words.AppendAmount(append(b, kind...), line.Balance), ",,,,,,,,,,,,,,\n"...)
+		return append(words.AppendAmount(append(b, kind...), line.Balance), afterBalance...)
 	}
 	b = append(append(append(b, ','), line.Entry.Kind...), ',')
 	b = append(words.AppendAmount(b, line.Change), ',')
