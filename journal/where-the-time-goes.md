@@ -159,3 +159,28 @@ These are one verified run each of 78b03f34, on 32 cores, with a script beside i
 
 The second run printed no shares, and we don't know why. From minute 40 to 66 Mars's leader used 113 CPU seconds there:
 25 for making final and installing, 11 for taking in, 7 each for sealing and snapshots, 17 for the links and 5 for the vault.
+
+### The brief's size, on a test bed that loses nothing
+
+This is one verified run of e9f635b1, with the emulator on four machines, whose busiest tunnel reached 53%. No fault was planned, and Mars kept its leader. The hosts withheld up to 23% of the CPU.
+
+| | Limit | 09e19816, one emulator machine | e9f635b1 |
+|---|---|---|---|
+| Ceres holds the dark phase's payments, minutes after its end | 24 | 227 | 24 |
+| Mars can spend its credits, minutes after the return | 22 | 23.0 | 22.7 |
+| **The backlog is final** | **142** | 166 | **151** |
+| Bytes on the link for each coded byte | 1.04 | 1.21 | 1.11 |
+| A new payment shows; a new credit can be spent: p99 beyond light time, s | 60; 180 | 261; 358 | 43; 84 |
+| Acknowledgements: median; p99; slowest, ms | About 5 | 6.8; 43; 569 | 7.7; 40; 312 |
+| Largest replica, MiB | 512 | 451 | 497 |
+
+Both the code and the test bed changed, so **this doesn't show how much of the gain is the code's.** It agrees with the link's simulation, which gives 1.060.
+
+| Share of the catch-up at Mars's busiest replica | |
+|---|---|
+| Light | 15% |
+| Waiting for the link | 55% |
+| Working on steps: taking in 20%, beside making final 17% | 24% |
+| Committing steps; applying them | 6%; 1% |
+
+Mars used 3.1 of its 8 cores. Its backlog was still 384 million entries after 60 minutes, and 229 million after 85. From then on it kept pace with the link, so the 9 minutes over the limit are the link's.
