@@ -10,10 +10,12 @@ import (
 )
 
 // LineHeader is the header of the CSV that AppendLine writes.
-const LineHeader = "account,name,kind,change,balance,id,state,accepted_at,from,to,memo,key" + lastColumns
+const LineHeader = "account,name,kind,change,balance" + entryColumns
+
+const entryColumns = ",id,state,accepted_at,from,to,memo,key" + lastColumns
 
 // afterBalance is the empty cells that end a line which has only a balance.
-var afterBalance = strings.Repeat(",", strings.Count(LineHeader[strings.Index(LineHeader, "balance"):], ",")) + "\n"
+var afterBalance = strings.Repeat(",", strings.Count(entryColumns, ",")) + "\n"
 
 // AppendLine appends a line of one of many statements as CSV. r is the line's entry, if it has one.
 func (e *Encoder) AppendLine(b []byte, line *books.Line, r *Row) []byte {
