@@ -32,7 +32,7 @@ func TestABanksFeedIsJudged(t *testing.T) {
 	} {
 		checker := New(network.Scaled(1, 1))
 		b := checker.NewBank(0, entry.RangesOf(entry.AccountRange{First: 1, Last: 1}), c.limit)
-		b.Sent("k", Fields{From: own, To: other, Amount: 3})
+		b.Sent("k", own, Fields{From: own, To: other, Amount: 3})
 		b.Fed(nil, c.fed)
 		b.Fed(c.takenBack, nil)
 		b.Settle(entry.Packed{}.Append(0, []entry.Entry{deposit.Entry, paid.Entry}), c.shown)

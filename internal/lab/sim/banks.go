@@ -18,7 +18,7 @@ type bankClient struct {
 	*check.Bank
 	// restores says that outposts may be lost. The other clients' evidence then comes by another way, so the bank only follows its feed.
 	restores bool
-	// noFeed says that it only keeps the books. The checker of feeds knows no keys of captures or refunds.
+	// noFeed says that it only keeps the books.
 	noFeed bool
 	cursor []byte
 	// caughtUp is the final position of the last page that had no more to give, and shown what the outpost then said of the bank.
@@ -54,6 +54,13 @@ func (w *World) AddBookkeepers() {
 // stayingBanks leaves out the banks of the outposts that have left.
 func (w *World) stayingBanks() []*bankClient {
 	return slices.DeleteFunc(slices.Clone(w.banks), func(b *bankClient) bool { return w.left.Has(b.Home) })
+}
+
+// tellBanks shows the feeds' checkers a request before it is sent.
+func (w *World) tellBanks(r *ledger.Request) {
+	for _, b := range w.banks {
+		b.Sent(r.Key, r.Scope(), check.Fields{From: r.From, To: r.To, Amount: r.Amount})
+	}
 }
 
 func (b *bankClient) act() {

@@ -8,12 +8,12 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
-// TestRandomBanks has every kind of fault, while a bank at each outpost follows its feed, keeps its books and spends its limit.
+// TestRandomBanks has every kind of fault, while a bank at each outpost follows its feed, keeps its books and spends its limit. Half the seeds have shops.
 func TestRandomBanks(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	eachPeerSeed(t, func(t *testing.T, v Variant) {
-		v.Banks = true
+		v.Banks, v.Shops = true, v.Seed%4 < 2
 		RunStorm(t, v, []func(*Storm, *Machine) []Fault{(*Storm).roughFaults, (*Storm).diskErrors}[v.Seed%2])
 	})
 }

@@ -211,9 +211,7 @@ func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Requ
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
 	}
 	r.Memo, r.Details = w.text(r.Memo), w.someDetails(&r)
-	for _, b := range w.banks {
-		b.Sent(r.Key, check.Fields{From: from, To: to, Amount: amount})
-	}
+	w.tellBanks(&r)
 	return r
 }
 

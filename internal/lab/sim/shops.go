@@ -61,6 +61,7 @@ func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 	add := func(r ledger.Request) {
 		r.Key = w.newKey()
 		r.Details = w.someDetails(&r)
+		w.tellBanks(&r)
 		rs = append(rs, r)
 	}
 	if w.scheming && w.rand.IntN(2) == 0 {

@@ -140,10 +140,14 @@ func (b *Bookkeeper) CloseDay() {
 			b.Own.Unread = err
 			return
 		}
-		if earlier := before.Of(s); earlier.UpTo.Number > count { // this outpost was restored, and has yet to get those entries again
-			book = earlier
-		}
 		books = append(books, book)
+	}
+	for _, earlier := range before.Books { // if this outpost was restored, it may have yet to get those entries again
+		if s := earlier.UpTo.Stream; int(s) >= ss.Outposts {
+			books = append(books, earlier)
+		} else if earlier.UpTo.Number > books[s].UpTo.Number {
+			books[s] = earlier
+		}
 	}
 	own := books[ss.Home]
 	others := slices.DeleteFunc(books, func(b entry.Booking) bool { return b.UpTo.Stream == ss.Home || b.UpTo.Number == 0 })

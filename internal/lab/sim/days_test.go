@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// A deposed leader's disk ends with a close, which the restore makes again. It stands only if all that it books has kept its ids.
+func TestACloseThatIsMadeAgainFromALastDiskBooksEachEntryOnce(t *testing.T) {
+	for name, paysFirst := range map[string]bool{"the close begins the tail": false, "it follows a payment of the tail": true} {
+		t.Run(name, func(t *testing.T) {
+			w := CalmWorld(t)
+			w.opened = nil
+			w.Converge()
+			closeDay := func(r *replica.Replica, day uint64) {
+				r.ControlAsync(ledger.Control{CloseDay: &ledger.DayClose{Day: day}}, func(error) {})
+			}
+			awaitDay := func(day uint64) {
+				w.withLedger(Far, "a close", func(r *replica.Replica, l *ledger.Ledger) (bool, error) {
+					closeDay(r, day)
+					w.count[Far] = l.Count(Far)
+					return l.Days().Last().Day == day, nil
+				})
+			}
+			payer := w.RichAccount(Far)
+			pay := func() *ledger.Batch {
+				return &ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), 31)}}
+			}
+			awaitDay(1)
+			w.Converge()
+			w.Blackout(Far, true)
+			w.payUnchecked(Far, pay())
+			w.Sim.Run(time.Second)
+			deposed, _, _ := w.Roles(Far)
+			deposed.Isolate(true)
+			if paysFirst {
+				deposed.Replica.SubmitAsync(pay(), func(ledger.Receipt, error) {})
+				w.Sim.Run(20 * ms)
+			}
+			closeDay(deposed.Replica, 2)
+			w.Sim.Run(20 * ms)
+			if !paysFirst {
+				deposed.Replica.SubmitAsync(pay(), func(ledger.Receipt, error) {})
+			}
+			w.Sim.Run(100 * ms)
+			got := w.rebuildFar(w.salvageLastDisk(deposed))
+			awaitDay(3)
+			w.requireOneLedger()
+
+			l := w.ledgerOf(w.Leader(Far))
+			second := l.Days().UpTo(2)
+			w.Require(second.Day == 2 && second.ID.Incarnation != 0 && second.Superseded == paysFirst, "after %+v, day 2 is %+v", got, second)
+			var booked []entry.Number
+			var closing entry.Amount
+			for day := range uint64(3) {
+				_, page, err := l.DayStatement(payer, day+1, nil, 100)
+				if paysFirst && day == 1 {
+					w.Require(errors.Is(err, ledger.ErrRestored), "the superseded day gives %v", err)
+					continue
+				}
+				w.Require(err == nil && page.Ends.Opening == closing, "day %d opens with %+v after %d: %v", day+1, page.Ends, closing, err)
+				for _, row := range page.Rows {
+					if row.Amount == 31 {
+						booked = append(booked, row.Number)
+					}
+				}
+				closing = page.Ends.Closing
+			}
+			w.Require(len(booked) == 2 && booked[0] != booked[1], "the days book the payments %v", booked)
+			balance, err := l.Balance(payer)
+			w.Require(err == nil && balance.Final == closing, "the last day closes with %d, and the account has %+v: %v", closing, balance, err)
+		})
+	}
+}
