@@ -98,11 +98,11 @@ type Config struct {
 }
 
 // Loops are where background work runs.
-type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode, Details loop.Loop }
+type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode, Details, Banks loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode"), rt.NewLoop("details")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode"), rt.NewLoop("details"), rt.NewLoop("banks")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.

@@ -98,7 +98,8 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
 	start(&l.upkeep.details, l.config.Loops.Details, l.details.Log.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
-	start(&l.upkeep.banks, l.config.Loops.Snapshots, func() (bool, error) { return l.SumForBanks(), nil })
+	// One assignment can take seconds, for which no snapshot may wait.
+	start(&l.upkeep.banks, l.config.Loops.Banks, func() (bool, error) { return l.SumForBanks(), nil })
 }
 
 // maintainStreams writes out what new entries have left in memory: full blocks, and the names of new accounts.
