@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/radix"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/banking"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -28,6 +29,7 @@ var (
 	benchScattered = flag.Bool("scattered", false, "spread the accounts over all numbers, and leave half of them dormant")
 	benchSweep     = flag.Bool("sweep", false, "have one payer at each outpost pay every account in turn")
 	benchDetailed  = flag.Bool("detailed", false, "give every payment details")
+	benchBank      = flag.Bool("bank", false, "give the outpost that catches up a bank, so that it sums the final entries for positions")
 	benchStep      = flag.Int("step", 64, "blocks that a step takes in")
 	benchCredit    = flag.String("credit", entry.OnceFinal, "when the outpost that catches up lets credits be spent")
 )
@@ -95,6 +97,23 @@ func (c *catchingUp) chooseCredit() {
 	<-c.ready
 	c.index += 2
 	Must(c.b, c.Apply(c.index, choice, func(refusal error) { Must(c.b, refusal) }))
+}
+
+// charterBank follows the flag.
+func (c *catchingUp) charterBank() {
+	if !*benchBank {
+		return
+	}
+	c.common = ledger.NewestFormat
+	c.run(nil, GenesisTime)
+	accounts := entry.RangesOf(entry.AccountRange{First: 1, Last: 2000})
+	for _, command := range []banking.Command{{Begin: accounts}, {Finish: &banking.Finish{Index: c.index + 1}}} {
+		data, err := (&ledger.Control{Part: banking.Part.Command(command)}).Command(ledger.NewestFormat, GenesisTime)
+		Must(c.b, err)
+		c.index++
+		Must(c.b, c.Apply(c.index, data, func(refusal error) { Must(c.b, refusal) }))
+	}
+	Want(c.b, "the bank's name", c.Holdings().NameOf(accounts), "mars/bank-1")
 }
 
 // backlog is the other outposts' streams as they would cross a link: in groups of coded blocks, the oldest first.
@@ -174,6 +193,7 @@ func BenchmarkCatchUp(b *testing.B) {
 				b.StopTimer()
 				c, arriving := startCatchingUp(b, people), pieces
 				c.runIn(ledger.Format4, nil, GenesisTime)
+				c.charterBank()
 				if c.chooseCredit(); name == "last-stream" { // with credit on arrival, the other streams have cleared by then
 					isLast := func(p block.Piece) bool { return int(p.Stream) == people.Outposts()-1 }
 					c.run(slices.DeleteFunc(slices.Clone(pieces), isLast), GenesisTime.Add(365*24*time.Hour))
