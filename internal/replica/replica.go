@@ -234,7 +234,7 @@ func (r *Replica) LogPaused() bool { return r.Group().Status().LogPaused }
 // Check classifies the error of a read. An error that answers the question, such as "not found", passes
 // through. Any other is this replica's own trouble, and becomes ErrUnavailable so that the client tries another.
 func (r *Replica) Check(err error) error {
-	for _, answer := range []error{nil, ledger.ErrNotFound, ledger.ErrNotFinal, ledger.ErrLateCredit, ledger.ErrBadCursor, ledger.ErrBackwards} {
+	for _, answer := range []error{nil, ledger.ErrNotFound, ledger.ErrNotFinal, ledger.ErrLateCredit, ledger.ErrBadCursor, ledger.ErrBackwards, ledger.ErrRestored} {
 		if errors.Is(err, answer) {
 			return err
 		}

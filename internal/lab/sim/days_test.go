@@ -60,6 +60,7 @@ func TestACloseThatIsMadeAgainFromALastDiskBooksEachEntryOnce(t *testing.T) {
 			for day := range uint64(3) {
 				_, page, err := l.DayStatement(payer, day+1, nil, 100)
 				if paysFirst && day == 1 {
+					err = w.Leader(Far).Replica.Check(err) // as a client gets it, who must not be told to try again
 					w.Require(errors.Is(err, ledger.ErrRestored), "the superseded day gives %v", err)
 					continue
 				}
