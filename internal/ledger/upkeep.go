@@ -20,7 +20,9 @@ type upkeep struct {
 	stopped atomic.Bool
 	onError func(error)
 
-	streams, keys, tokens, details, backlog, banks backgroundTask
+	streams, keys, tokens, details, backlog backgroundTask
+	// summing says that the banks' sums are being worked on, or have been too lately.
+	summing atomic.Bool
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -98,8 +100,19 @@ func (l *Ledger) startUpkeep() {
 	start(&l.upkeep.tokens, l.config.Loops.Keys, l.tokens.Maintain)
 	start(&l.upkeep.details, l.config.Loops.Details, l.details.Log.Maintain)
 	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.Backlog.Work(l.Summary().Backlog()), nil })
-	// One assignment can take seconds, for which no snapshot may wait.
-	start(&l.upkeep.banks, l.config.Loops.Banks, func() (bool, error) { return l.SumForBanks(), nil })
+}
+
+// sumForBanks adds one piece to the cache of positions, unless it has lately. No snapshot waits for it, since an assignment can take seconds.
+func (l *Ledger) sumForBanks() {
+	u, on := &l.upkeep, l.config.Loops.Banks
+	if !l.Positions.Due(l.own.Books.Assignments.Items(), l.streams.Tip.Counts) || u.summing.Swap(true) {
+		return
+	}
+	u.background(on, func() error {
+		l.SumForBanks()
+		on.After(l.Positions.Rest(), func() { u.summing.Store(false) })
+		return nil
+	})
 }
 
 // maintainStreams writes out what new entries have left in memory: full blocks, and the names of new accounts.
@@ -119,8 +132,8 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
-	if kind == formats.StepCommand && l.Positions.Due(l.own.Books.Assignments.Items(), l.streams.Tip.Counts) {
-		l.upkeep.banks.wake()
+	if kind == formats.StepCommand {
+		l.sumForBanks()
 	}
 	if err := l.keepUpWithDetails(wake); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -56,24 +57,26 @@ func (c *Cache) Due(assignments []Assignment, final []entry.Number) bool {
 	return next < len(assignments) && int(assignments[next].Stream) < len(final) && assignments[next].Number <= final[assignments[next].Stream]
 }
 
-// Work sums one span or assignment that has become final, and reports whether there was one. Only one goroutine at a time may call it.
-func (c *Cache) Work(h *History) (more bool) {
+// Rest is how long to wait after Work. That keeps up with 250,000 entries a second, at about 4% of a core. Summing them as fast as
+// a catch-up makes them final would add a third to its CPU (journal/positions.md), and a read sums what it finds missing.
+func (c *Cache) Rest() time.Duration { return time.Duration(c.span) * 4 * time.Microsecond }
+
+// Work sums one span that has become final, or else the new assignments. Only one goroutine at a time may call it.
+func (c *Cache) Work(h *History) {
 	for s, count := range h.Final {
 		if next := entry.Number(c.spans[s].Load()) + 1; next*c.span <= count {
 			_, _ = c.reader(h).spanFlows(entry.Outpost(s), next*c.span)
 			c.spans[s].Add(1)
-			return true
+			return
 		}
 	}
-	r, first := c.reader(h), int(c.assigned.Load())
-	next := first
+	r, next := c.reader(h), int(c.assigned.Load())
 	for ; next < len(h.Assignments) && h.Assignments[next].Number <= h.Final[h.Assignments[next].Stream]; next++ {
 		if a := &h.Assignments[next]; h.Final[a.Stream]-a.Number < 4*c.span { // an old one's entries may be cold
 			_, _ = r.movedBy(a)
 		}
 	}
 	c.assigned.Store(int64(next))
-	return next > first
 }
 
 // spanFlows sums the span of a stream that ends at an entry.

@@ -37,9 +37,9 @@ func (qs *Queries) BankSettlement(period Period) (result BankSettlement, err err
 }
 
 // SumForBanks is positions.Cache.Work.
-func (qs *Queries) SumForBanks() (more bool) {
+func (qs *Queries) SumForBanks() {
 	_, final := qs.assigned()
-	return qs.Positions.Work(final)
+	qs.Positions.Work(final)
 }
 
 // Holdings gives the account numbers that each name has at this outpost now.
