@@ -29,3 +29,11 @@ The first close books the whole history, which on an old network is a long state
 ## Measured
 
 The figures are in [positions](positions.md#measured), since one benchmark gives both.
+
+## Review
+
+By another model, on real processes. Earth and Mars were both restored from old backups, while a narrow link had brought Ceres a close of Mars's but not the entries of Earth's that it booked.
+The day was superseded, and the next one booked the survivors once. But its statement failed with `no_majority`, which tells a client to try again. The replica took `ErrRestored` for trouble of its own, as it had for any later page after a restore. It is now `history_changed`.
+
+Five restores from a last disk, and a `day_close` through a failover with leads, kept the books. None of those left the close itself to be made again, so that case has a test in the simulator.
+A close now also carries over the booking of a stream that a restored outpost has yet to learn of. That came from reading, and has no test.

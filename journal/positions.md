@@ -36,18 +36,34 @@ So a position is defined as the sum of what each entry did, and is reached from 
 
 ## Measured
 
-These figures are rough: one run, with the whole network on three cores of a busy machine. No quiet machine has timed them yet, so the manual has none.
+Three runs on 32 quiet AMD EPYC cores. The bank had 1,001,000 accounts. Each time includes the command's start.
 
-    go test ./internal/cli -run - -bench Scheme -benchtime 1x -accounts 2860000 -payments 1000000
-
-The bank had 1,001,000 accounts. Each time includes the command's start.
+    go test ./internal/cli -run - -bench Scheme -benchtime 1x -accounts 2860000 -payments 3000000
 
 | Command | Seconds |
 |---|---|
-| `settlement --banks`, for the whole history and for a period | 0.69 and 0.56 |
-| The same with the cache deleted | **2.03**, against a target of 2 |
-| `statement --all-accounts --json`, for a period and for the same entries as a day | 6.6 and 5.7 |
-| One account's camt.053, for a period and for a day | 0.14 and 0.13 |
+| `settlement --banks`, for the whole history and for a period | 0.38 to 0.42, and 0.29 to 0.31 |
+| The same with the cache deleted | 0.60, 1.72 and 1.80. One rough run on three busy cores took **2.03**, against a target of 2 |
+| `statement --all-accounts --json`, for a period and for the same entries as a day | 4.3 to 4.4, and 4.2 to 4.4 |
+| One account's camt.053, for a period and for a day | 0.07, and 0.06 to 0.07 |
 
-That history had only 3.9 million entries. Stored balances lie 32 entries apart for each account, so at this size a replica with no cache may have to decode 90 million for its first position.
-The cost to payments was not measured. Their path has no new work, but once a network has a bank, each replica decodes every final entry once more in the background.
+That history had only 5.9 million entries. Stored balances lie 32 entries apart for each account, so at this size a replica with no cache may have to decode 90 million for its first position.
+A rebuilt replica has no cache, and a period with no start then reads the whole history. Neither was timed.
+
+## Review
+
+By another model. Filling the cache as entries became final did slow a catch-up. It also ran on the snapshots' loop, where one assignment could keep a snapshot waiting for seconds.
+It now has its own loop, and rests for four seconds after each span. Detecting a catch-up was rejected on paper: the debt would then be paid at full speed, beside live payments.
+
+    taskset -c 0-3 go test ./internal/ledger -run - -bench 'CatchUp$/arriving' -benchtime 1x -entries 20000000 -bank
+
+| | Million entries a second | CPU ns an entry |
+|---|---|---|
+| No bank | 8.4, 9.8, 10.1 | 256, 264, 302 |
+| A bank, summed at once on its own loop | 8.3, 8.6, 9.0 | 314, 328, 340 |
+| A bank, summed at the set pace | 9.4, 9.8, 10.7 | 245, 265, 274 |
+
+The work is put off, not saved. Above 250,000 entries a second the cache falls behind, and a read sums what is missing. Payments with and without a bank were not compared.
+
+The feed's checker had failed beside shops because it was told of no keys of captures or refunds, and expected a key on the money that a closed account sends on. The feeds were right. Half the seeds of `TestRandomBanks` now have shops.
+Seeds of `TestRandomBooks` take 8 to 33 s each or more on a busy machine, of which the books are about 6%. None of about 25 hung, so the earlier timeouts look like the whole test's limit.

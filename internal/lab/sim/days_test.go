@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -77,4 +79,38 @@ func TestACloseThatIsMadeAgainFromALastDiskBooksEachEntryOnce(t *testing.T) {
 			w.Require(err == nil && balance.Final == closing, "the last day closes with %d, and the account has %+v: %v", closing, balance, err)
 		})
 	}
+}
+
+func TestDaysAndPositionsAreReadFromArchivedFiles(t *testing.T) {
+	longtest.Slow(t)
+	w := boundedWorld(t, 1)
+	m, payer := w.Leader(Far), w.oldRow(0).From
+	m.Replica.ControlAsync(ledger.Control{CloseDay: &ledger.DayClose{Day: 1}}, w.Must)
+	w.Await(time.Minute, "the close", func() bool { return w.ledgerOf(m).Days().Last().Day == 1 })
+	w.count[Far] = w.ledgerOf(m).Count(Far)
+	w.Converge()
+	persist := func(read func(*ledger.Ledger) error) {
+		w.Await(time.Minute, "old data", func() bool {
+			err := read(w.ledgerOf(m))
+			w.Require(err == nil || errors.Is(err, disk.ErrCold), "a read gave %v", err)
+			return err == nil
+		})
+	}
+	var sum entry.Amount
+	var page ledger.Page
+	for first := true; first || page.Next != nil; first = false {
+		cursor := page.Next
+		persist(func(l *ledger.Ledger) (err error) { _, page, err = l.DayStatement(payer, 1, cursor, 100); return err })
+		for i := range page.Rows {
+			sum += page.Rows[i].Change(payer)
+		}
+	}
+	balance, err := w.ledgerOf(m).Balance(payer)
+	w.Require(err == nil && sum == balance.Final, "the day books %d, and the account has %+v: %v", sum, balance, err)
+	var s ledger.BankSettlement
+	persist(func(l *ledger.Ledger) (err error) { s, err = l.BankSettlement(ledger.Period{}); return err })
+	for _, b := range s.Banks {
+		w.Require(b.Opening == 0 && b.Closing > 0, "the whole history gives %+v", b)
+	}
+	w.Require(len(s.Banks) == len(w.Outposts), "it gives %+v", s.Banks)
 }

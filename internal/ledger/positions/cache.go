@@ -57,8 +57,8 @@ func (c *Cache) Due(assignments []Assignment, final []entry.Number) bool {
 	return next < len(assignments) && int(assignments[next].Stream) < len(final) && assignments[next].Number <= final[assignments[next].Stream]
 }
 
-// Rest is how long to wait after Work. That keeps up with 250,000 entries a second, at about 4% of a core. Summing them as fast as
-// a catch-up makes them final would add a third to its CPU (journal/positions.md), and a read sums what it finds missing.
+// Rest is how long to wait after Work. That keeps up with 250,000 entries a second, at a few percent of a core. Summing them as fast as
+// a catch-up makes them final would add a quarter to its CPU (journal/positions.md), and a read sums what it finds missing.
 func (c *Cache) Rest() time.Duration { return time.Duration(c.span) * 4 * time.Microsecond }
 
 // Work sums one span that has become final, or else the new assignments. Only one goroutine at a time may call it.
