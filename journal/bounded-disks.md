@@ -65,10 +65,28 @@ The resumed `verify` grew, and that was not traced. The p99s mostly show the mac
 
 ## Limits
 
-- A table of keys can be merged at one replica just before it leaves at another. The vault then keeps only one of the two forms, so the other has one copy, although its keys have at least two. If that copy is lost, the replica that lists it must be replaced. Preventing this needs merges to wait for the log, and was not built.
 - An archived table is never merged, so keys from long ago leave more tables to search.
 - The index of references is in no snapshot, so it neither leaves nor counts in `kept_bytes`. A rebuilt replica reads all archived details once to make it.
 - A read that needs more pages than the cache has never ends, and fails after a minute. The least cache is 2 GiB, or 16 MiB while the disk is nearly full. A smaller page of rows then works.
 - Files never come back, and nothing is ever deleted from an archive.
 - `backup create` reads every archived file again each time, and `backup compare` copies them all.
 - The alarm lasts for a whole pass after one bad extent. At 100 MB/s that is three hours for each TB *calc*.
+
+## Review
+
+Another model reviewed this.
+
+| Fault | Fix |
+|---|---|
+| A table that one replica had merged, and that had left the others, was left out of a new archive if that replica led. The checker excused it | The log describes each verified table, and both stores go by that. The excuse is gone |
+| Advices read archived segments: a new draft reached back to an old base, and a leader with no reports read its stream's first entry. Twelve storms closed replicas about 35 times for those | A replicated horizon, which only rises, bounds both what is cold and what an advice reads |
+| After any restore of an outpost, a capture for one of its accounts read that account's opening. Openings are the first to leave | The stamps settle it for an account from before the restore. Later ones are a known issue |
+| A restore tried the first 16 files, which an old copy of a store is sure to have | A store must list every file that is left out |
+| A storm ended with damage in the vault unfound, a minute after other damage had been found there | After damage, the vault is read through at 32 MB/s, where it was 2 |
+
+Two other cures for the tables were weighed and not built. Merges could wait for the log, but replicas merge at their own pace, so one may be ahead of any pin. Every snapshot could list the merged table as archived, but a slow replica may be writing a file of that name.
+
+The simulator's paging was no fault in the product: clients page too, and each row is still checked. It does hide the limit on a read that needs more than the cache.
+The simulator's one-block segments still make training read cold blocks, so its storms can't require that no replica closes.
+
+Not tried: real processes beside the last release, a retired or moved outpost, the lock's cost to a catch-up, and the cause of the slow resumed `verify`.

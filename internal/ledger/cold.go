@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -54,21 +53,14 @@ func (l *Ledger) namedOrTold(id entry.ID) (_ entry.Entry, spendable bool, _ erro
 	return e, spendable, err
 }
 
-// settled gives the count of each stream before which steps read nothing. That is the final history, but for what another outpost has yet to
-// make spendable, since advices for that one are summed from there. An outpost with no report has held finality back, so it needs no more.
-func (l *Ledger) settled(next *Step) []entry.Number {
-	counts, floor, view := slices.Clone(l.streams.Tip.Counts), l.streams.Tip.Stamp, l.streams.View
-	for _, confirmed := range next.Confirmed {
-		floor = min(floor, cmp.Or(confirmed, floor))
-	}
-	for _, d := range l.adviser.Author.Drafts {
-		floor = min(floor, cmp.Or(d.Base, floor))
-	}
+// settled gives the count of each stream before which steps read nothing. That is the final history, up to the advices' horizon.
+func (l *Ledger) settled() []entry.Number {
+	counts, horizon, view := slices.Clone(l.streams.Tip.Counts), l.adviser.Horizon, l.streams.View
 	for s := range entry.Outpost(min(len(counts), view.Streams())) {
-		counts[s] = entry.Number(sort.Search(int(counts[s]), func(n int) bool { return view.StampNear(s, entry.Number(n+1)) > floor }))
+		counts[s] = entry.Number(sort.Search(int(counts[s]), func(n int) bool { return view.StampNear(s, entry.Number(n+1)) > horizon.Stamp }))
 	}
-	if next.Seconded > 0 && int(l.Home) < len(counts) { // advices end at the last entry that another outpost holds
-		counts[l.Home] = min(counts[l.Home], next.Seconded)
+	if int(l.Home) < len(counts) {
+		counts[l.Home] = min(counts[l.Home], horizon.Own)
 	}
 	return counts
 }

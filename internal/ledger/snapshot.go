@@ -102,7 +102,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.mu.Lock()
 	rows := l.accountFiles.Checkpoint()
 	streams, keys := l.streams.Store.Checkpoint(), l.keys.Checkpoint()
-	streams.Settle(l.settled(step))
+	streams.Settle(l.settled())
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog, trail := *l.batches.KeyLog, l.overseer.Trail

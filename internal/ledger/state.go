@@ -35,6 +35,7 @@ type smallState struct {
 	Coverage        advice.Coverage   `json:",omitempty"`
 	Recount         *advising.Recount `json:",omitempty"`
 	Running         order.Running     `json:",omitzero"`
+	Horizon         advising.Horizon  `json:",omitzero"`
 }
 
 // smallState collects the packages' state, without the tokens.
@@ -43,7 +44,7 @@ func (l *Ledger) smallState() smallState {
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, Saved: l.keys.Saved, Heard: l.order.Heard,
 		State: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.LinkCursor, ContactsVersion: l.contacts.Version(),
 		Drafts: l.adviser.Author.Drafts, Coverage: *l.accounts.Coverage(), Recount: l.adviser.Recount,
-		CommonFormat: l.streams.CommonFormat, Running: l.order.Running,
+		CommonFormat: l.streams.CommonFormat, Running: l.order.Running, Horizon: l.adviser.Horizon,
 	}
 }
 
@@ -52,6 +53,6 @@ func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard, Running: s.Running}
 	l.accounts.Totals, l.keys.Saved, l.streams.LinkCursor = s.Totals, s.Saved, s.LinkCursor
 	l.streams.CommonFormat = s.CommonFormat
-	*l.accounts.Coverage(), l.adviser.Recount = s.Coverage, s.Recount
+	*l.accounts.Coverage(), l.adviser.Recount, l.adviser.Horizon = s.Coverage, s.Recount, s.Horizon
 	l.recovery.Load(s.State)
 }

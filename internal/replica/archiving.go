@@ -43,8 +43,12 @@ func (v *vaulting) verified() func() map[uint64]bool {
 	}
 }
 
-// pinning reports whether some files are being verified. A pin that no archivist will end doesn't count.
-func (v *vaulting) pinning() bool { return v.pins != nil && v.pinned.Load() }
+// pinning reports whether the vault must prune nothing, since files are being verified, or its newest snapshot may lack a table that has been.
+// A pin that no archivist will end doesn't count.
+func (v *vaulting) pinning() bool {
+	pins, kept := v.archived.Load(), v.shipped.Load().Snapshots
+	return v.pins != nil && len(pins.Pinned) > 0 || len(kept) > 0 && kept[0].Index < pins.TablesAt
+}
 
 // readArchive gives raftgroup.Config's ReadArchive.
 func (v *vaulting) readArchive() func(transfer.Part, func([]byte)) {

@@ -43,6 +43,8 @@ type backlogView struct {
 	confirmed                  []entry.Stamp
 	// parcels is by destination: how far it has this outpost's parcels without a gap.
 	parcels []entry.Number
+	// told says that a step has had confirmed.
+	told atomic.Bool
 }
 
 // fill adds what is known to a step, with the chunks and parcels that the links have brought.
@@ -50,7 +52,7 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lastClosing == step.LastClosing {
 		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
-		if step.Behind != 0 {
+		if step.Behind != 0 || own.Format >= ledger.Format7 && !v.told.Swap(true) { // the advices' horizon rises by them
 			step.Confirmed = v.confirmed
 		}
 		if own.Roster.Leaving.Has(b.home) && own.Format >= ledger.Format7 {

@@ -47,9 +47,9 @@ type vaulting struct {
 	// shipped is the vault's part of the ledger, as of the last command.
 	shipped atomic.Pointer[shipping.State]
 	watch   vaultWatch
-	// pins is nil if the outpost has no archive. pinned says that the ledger had pinned files, as of the last command.
-	pins   *pins
-	pinned atomic.Bool
+	// pins is nil if the outpost has no archive. archived is the archive's part of the ledger, as of the last command.
+	pins     *pins
+	archived atomic.Pointer[archiving.State]
 }
 
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
@@ -61,6 +61,7 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onCh
 	v.control, v.dir, v.onChange = &control, c.Dir, onChange
 	v.watch.vaulting, v.watch.required, v.watch.timers = v, c.NeedsVault, timers
 	v.shipped.Store(new(shipping.State))
+	v.archived.Store(new(archiving.State))
 	if c.Vault != nil {
 		v.keeper = vault.NewKeeper(vault.Config{
 			Runtime: c.Runtime, Timers: timers, Store: c.Vault, Owner: vault.OwnerOf(v.net, v.home), Replica: v,
@@ -90,9 +91,11 @@ func (v *vaulting) follow(l *ledger.Ledger, opened bool) {
 			now = new(*s)
 		}
 	})
-	if v.pins != nil {
-		archiving.Part.Read(l, func(s *archiving.State) { v.pinned.Store(len(s.Pinned) > 0) })
-	}
+	archiving.Part.Read(l, func(s *archiving.State) {
+		if opened || s.Changed != v.archived.Load().Changed {
+			v.archived.Store(new(*s))
+		}
+	})
 	if now != nil {
 		if v.shipped.Store(now); now.Halt != was.Halt {
 			v.onChange()
@@ -208,7 +211,7 @@ func (v *vaulting) View() vault.View {
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Holders.Filling != 0 || v.pinning(),
-		Takeovers: g.Takeovers, Aborted: g.Aborted,
+		Takeovers: g.Takeovers, Aborted: g.Aborted, Tables: v.archived.Load().Tables,
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

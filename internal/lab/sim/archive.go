@@ -39,7 +39,7 @@ func (w *World) SpoilArchive(home entry.Outpost, fault VaultFault) {
 }
 
 // archiveOf is nil if the outpost's archive can't be opened.
-func (w *World) archiveOf(home entry.Outpost) cold.Source {
+func (w *World) archiveOf(home entry.Outpost) *vault.Archive {
 	if w.Archives == nil {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (w *World) archiveOf(home entry.Outpost) cold.Source {
 	if err != nil {
 		return nil
 	}
-	return archive.Read
+	return &archive
 }
 
 type leftFile struct {
@@ -85,17 +85,10 @@ func (m *Machine) copiesOf(f transfer.File, calm bool) (copies [2]check.StoredCo
 	w := m.w
 	copies[0] = check.StoredCopy{Store: "the vault", Excused: !calm && w.Vaults[m.Home].harmed}
 	copies[1] = check.StoredCopy{Store: "the archive", Excused: !calm && w.Archives[m.Home].harmed}
-	for i, read := range []cold.Source{w.OpenVault(m.Home).Parts(m.listing().Lineage).Read, w.archiveOf(m.Home)} {
+	for i, read := range []cold.Source{w.OpenVault(m.Home).Parts(m.listing().Lineage).Read, w.archiveOf(m.Home).Read} {
 		for extent := range f.Extents.Sums {
 			copies[i].Data = append(copies[i].Data, read(f.Extent(extent))...)
 		}
-	}
-	// Another replica may have merged a table before it could leave there. The vault then has its keys in the merged table, and only
-	// a leader that lists the table scrubs it in the archive.
-	if strings.HasPrefix(f.Name, "keys/") && slices.ContainsFunc(w.Outposts[m.Home], func(o *Machine) bool {
-		return o.process != nil && !slices.ContainsFunc(o.listing().Files, func(other transfer.File) bool { return other.Name == f.Name })
-	}) {
-		copies[0].Excused, copies[1].Excused = true, w.Archives[m.Home].harmed
 	}
 	return copies
 }

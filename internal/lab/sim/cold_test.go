@@ -456,14 +456,33 @@ func TestACommandThatNeedsColdDataWaitsForIt(t *testing.T) {
 	w.finishWhole()
 }
 
-// A capture asks whether its payee was opened before its outpost's restore, which reads that outpost's stream. No verdict covers that.
+func TestACaptureForAnAccountFromBeforeARestoreNeedsNoColdData(t *testing.T) {
+	longtest.Slow(t)
+	w := restoredFromVault(t, 7)
+	stops := w.stopsToCapture(w.RichAccount(Far))
+	w.Require(stops == 0, "the replica closed %d times", stops)
+}
+
+// A capture asks which restore its payee was opened after, which reads that outpost's stream. No verdict covers that.
 func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t *testing.T) {
 	longtest.Slow(t)
 	w := restoredFromVault(t, 7)
+	w.Converge()
+	payee := entry.NewAccount(Far, 900_000)
+	w.Wait(w.Submit(one(ledger.Request{Kind: entry.Open, To: payee, Memo: "Later", Key: w.newKey()})))
+	for _, batches := range []int{15, 10, 8} {
+		w.age(Far, batches)
+	}
+	stops := w.stopsToCapture(payee)
+	knowntest.ExpectFailure(t, stops == 0, "the replica closed %d times", stops)
+}
+
+// stopsToCapture counts how often a replica that lacks the history closes for a capture.
+func (w *aged) stopsToCapture(payee entry.Account) int {
 	_, wiped, _ := w.Roles(Near)
 	w.rebuild(wiped)
 	w.Require(wiped.standing().Lacking > 0, "it has everything")
-	hold := ledger.Request{Kind: entry.Hold, From: w.RichAccount(Near), To: w.RichAccount(Far), Amount: 5, Release: ledger.ReleaseAfter(time.Hour), Key: w.newKey()}
+	hold := ledger.Request{Kind: entry.Hold, From: w.RichAccount(Near), To: payee, Amount: 5, Release: ledger.ReleaseAfter(time.Hour), Key: w.newKey()}
 	placed := w.Submit(one(hold))
 	w.Wait(placed)
 	stops := w.coldStops
@@ -471,7 +490,7 @@ func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t 
 	w.Await(10*time.Second, "it to apply the capture", func() bool {
 		return wiped.votes() && wiped.standing().Applied >= w.Leader(Near).standing().Applied
 	})
-	knowntest.ExpectFailure(t, w.coldStops == stops, "the replica closed %d times", w.coldStops-stops)
+	return w.coldStops - stops
 }
 
 // TestRandomColdFiles adds wipes of replicas that have a long history, requests that need it, and parts of it that are lost, damaged or late.

@@ -30,6 +30,7 @@ type Adviser struct {
 	Adder  Adder
 	// Recount is set until the final credits include those from before Format3.
 	Recount *Recount
+	Horizon Horizon
 
 	// final passes from Install to the next Follow. All up to that stamp is final.
 	final entry.Stamp
@@ -61,7 +62,9 @@ func (ad *Adviser) Follow(next *intake.Step) error {
 	if next.LastClosing != ad.Recovery.Closings.ID() { // the leader judged reports by other closings
 		return nil
 	}
-	return ad.draft(next)
+	err := ad.draft(next)
+	ad.raiseHorizon(next)
+	return err
 }
 
 // accepts reports whether the outpost may spend by an advice. A debit must sort after the credits that it spends, so the own watermark must have passed them.
@@ -105,13 +108,15 @@ func (ad *Adviser) draft(next *intake.Step) error {
 	return ad.Author.Schedule(&Outlook{
 		Based: ad.Streams.CommonFormat >= formats.V5, Confirmed: next.Confirmed, Large: large, KeepsAhead: ad.Format.Get() >= formats.V6,
 		Behind: next.Behind, Usable: ad.Roster.Bounds(ad.Order.Usable(ad.Home)), Now: ad.Order.Reading, StepEntries: next.Limit,
-		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts,
+		Streams: view, Final: ad.Streams.Tip.Point, Accounts: ad.Accounts, Horizon: ad.Horizon.Stamp,
 		// Promises put watermarks weeks ahead, where the receiver's own would not be. And money
 		// that only this outpost knows of would be lost with it.
 		Limit: func() (entry.Stamp, error) {
 			clock := entry.Stamp(ad.Order.Reading)
 			if next.Seconded >= view.Count(ad.Home) {
 				return clock, nil
+			} else if next.Seconded < ad.Horizon.Own {
+				return 0, nil
 			}
 			seconded, _, err := view.Whole(ad.Home, next.Seconded) // a restore would drop part of an atomic batch
 			if err != nil {

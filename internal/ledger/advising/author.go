@@ -113,6 +113,8 @@ type Outlook struct {
 	Streams     Streams
 	Final       history.Point
 	Accounts    Accounts
+	// Horizon is the stamp before which no entry may be read.
+	Horizon entry.Stamp
 }
 
 // Schedule starts the rounds that are due, and drops the drafts that would be no loss.
@@ -164,15 +166,20 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 	if err := a.reachBack(d, o); err != nil {
 		return err
 	}
-	aboutToBeFinal, err := d.countsAt(o.Streams, min(through, o.Usable[d.Receiver]))
-	worthWaiting := o.StepEntries
-	if o.KeepsAhead { // no credit clears until the finalizer has come as far as the draft
-		worthWaiting += between(o.Final.Counts, d.Summed)
+	if through > o.Final.Stamp {
+		aboutToBeFinal, err := d.countsAt(o.Streams, min(through, o.Usable[d.Receiver]))
+		if err != nil {
+			return err
+		}
+		worthWaiting := o.StepEntries
+		if o.KeepsAhead { // no credit clears until the finalizer has come as far as the draft
+			worthWaiting += between(o.Final.Counts, d.Summed)
+		}
+		if d.lacks(aboutToBeFinal) > worthWaiting {
+			through = o.Final.Stamp // the finalizer is about to sum those entries anyway
+		}
 	}
-	if err == nil && d.lacks(aboutToBeFinal) > worthWaiting {
-		through = min(through, o.Final.Stamp) // the finalizer is about to sum those entries anyway
-	}
-	if d.Through = max(d.Through, through); err == nil && d.Through >= d.Floor {
+	if d.Through = max(d.Through, through); d.Through >= d.Floor {
 		d.Goal, err = d.countsAt(o.Streams, d.Through)
 	}
 	return err
@@ -216,9 +223,12 @@ func (a *Author) startFromFinal(d *Draft, o *Outlook) {
 
 func (a *Author) beginTotals(to entry.Outpost) { a.totals[to] = newTotals(to) }
 
-// reachBack finds who was paid between the base and the draft's start. It lists every account if that costs less than reading those entries.
+// reachBack finds who was paid between the base and the draft's start. It lists every account if that costs less than reading those entries, or they may be cold.
 func (a *Author) reachBack(d *Draft, o *Outlook) error {
 	if d.Base >= d.Since {
+		return nil
+	} else if d.Base < o.Horizon {
+		d.Earlier, d.Since, d.ListsAll = nil, 0, true
 		return nil
 	}
 	from, err := d.countsAt(o.Streams, d.Base)

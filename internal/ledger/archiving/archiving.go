@@ -34,6 +34,10 @@ type State struct {
 	// Verified has those that both stores have given back since they were pinned, and Sum is a hash of them.
 	Verified []uint64
 	Sum      uint64
+	// Tables describes the tables of keys among the verified files, and PinnedTables those among the pinned. One replica may merge a table that
+	// leaves another, so both stores go by these as well as by a snapshot. TablesAt is the index at which the last was verified.
+	Tables, PinnedTables [][]byte
+	TablesAt             uint64
 }
 
 // Command has one field set beside After.
@@ -42,6 +46,8 @@ type Command struct {
 	After uint64
 	// Pin pins some files, in place of any others. It needs a whole archive.
 	Pin []uint64 `json:",omitempty"`
+	// Tables goes with Pin.
+	Tables [][]byte `json:",omitempty"`
 	// Unpin gives the pinned files up, and Verify lets them leave.
 	Unpin  bool `json:",omitempty"`
 	Verify bool `json:",omitempty"`
@@ -56,12 +62,15 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	case c.After != s.Changed:
 		return ErrStale
 	case len(c.Pin) > 0 && s.Whole != "":
-		s.Pinned = c.Pin
+		s.Pinned, s.PinnedTables = c.Pin, c.Tables
 	case c.Verify && len(s.Pinned) > 0:
 		for _, mark := range s.Pinned {
 			s.Sum = xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, mark), s.Sum)
 		}
 		s.Verified, s.Pinned = append(s.Verified, s.Pinned...), nil
+		if len(s.PinnedTables) > 0 {
+			s.Tables, s.TablesAt = append(s.Tables, s.PinnedTables...), env.Index
+		}
 	case c.Unpin:
 		s.Pinned = nil
 	case c.Doubt || c.Whole != "":
@@ -69,7 +78,9 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	default:
 		return ErrStale
 	}
-	s.Changed = env.Index
+	if s.Changed = env.Index; s.Pinned == nil {
+		s.PinnedTables = nil
+	}
 	return nil
 }
 
@@ -95,7 +106,7 @@ func (s *State) Hash() uint64 {
 // Freeze implements part.Large.
 func (s *State) Freeze() func() []byte {
 	frozen := *s
-	frozen.Verified = slices.Clip(s.Verified)
+	frozen.Verified, frozen.Tables = slices.Clip(s.Verified), slices.Clip(s.Tables)
 	return func() []byte {
 		data, _ := json.Marshal(frozen) // numbers and a string always have JSON
 		return data

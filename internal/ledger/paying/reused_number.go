@@ -13,6 +13,9 @@ func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, er
 	if opened > named || closings.Current(payee.Home()) == 0 || payee.Home() == home || ba.Format.Get() < formats.V6 {
 		return opened > named, nil
 	}
+	if ba.Format.Get() >= formats.V7 && predates(closings, payee.Home(), opened) { // its opening is likely to be cold (R28)
+		return false, nil
+	}
 	opening, err := ba.countAt(payee.Home(), opened)
 	restore, _ := closings.Opener(payee.Home(), opening)
 	if err != nil || restore < 0 {
@@ -31,6 +34,16 @@ func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, er
 		return false, nil
 	}
 	return ba.mayBeFromTail(n, ownCut)
+}
+
+// predates reports whether a stamp is too low for any entry that a stream has made since one of its restores.
+func predates(closings closing.Closings, stream entry.Outpost, stamp entry.Stamp) bool {
+	for i := range closings {
+		if cut, ok := closings[i].Cut(stream); ok && (stamp > cut.Floor || cut.InPlace && stamp > cut.OpensAfter) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayBeFromTail reports whether own entry n may be one that a cut's incarnation made again. Unless a record says that they had

@@ -51,6 +51,7 @@ func (rc *Restorer) Rewind(to RewindTo) error {
 	moved := r.tip.Position != rc.Streams.Tip.Position
 	rc.Streams.Archive, rc.Streams.Tip = r.archive, r.tip
 	rc.Accounts.Unsettle(r.unsettled)
+	rc.Adviser.LowerHorizon()
 	if rc.Adviser.Author.Forget(); rc.Adviser.Recount != nil && moved { // it may have been about to read what is dropped
 		rc.Adviser.CountAgain()
 	}

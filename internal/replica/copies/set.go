@@ -38,7 +38,7 @@ type Set struct {
 	LeavesCold bool
 
 	// Archive is the archive that the restored outpost will use, or nil if it has none that can be opened.
-	Archive cold.Source
+	Archive *vault.Archive
 
 	// Unread says that a copy which can't be read has kept others from being added.
 	Unread bool
@@ -254,7 +254,7 @@ func (s *Set) mayLeaveCold() bool {
 // coldSources are the copies that may have what a replica that was filling in its cold files still lacked.
 func (s *Set) coldSources() (all []cold.Source) {
 	if s.Archive != nil {
-		all = append(all, s.Archive)
+		all = append(all, s.Archive.Read)
 	}
 	for _, c := range s.All {
 		switch from := s.sources[c]; {

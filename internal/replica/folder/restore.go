@@ -46,7 +46,7 @@ func (r *Replica) NewCopies(ctx context.Context, scratch string, discard []strin
 	}
 	s.Set = copies.Set{FS: interruptible{vfs.Default, ctx}, Home: r.Home, Scratch: scratch, Discarded: s.discarded}
 	if archive, err := r.openArchive(); err == nil { // without it, the restore takes the archived files from some other copy, or says that there is none
-		s.Archive = archive.Read
+		s.Archive = &archive
 	}
 	return s
 }

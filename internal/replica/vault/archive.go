@@ -36,6 +36,28 @@ func (a Archive) Read(p transfer.Part) []byte {
 	return data
 }
 
+// Lister gives the test of whether the archive lists every extent of a file. It reads none, and lists each shard once.
+func (a Archive) Lister() func(*transfer.File) bool {
+	listed := map[shard]map[uint64]bool{}
+	return func(f *transfer.File) bool {
+		s := shardOf(f.Name)
+		if listed[s] == nil {
+			shelf := archiveShelf + s.prefix()
+			names, _ := list(a.vault, shelf, "", "", func(name string) (uint64, bool) { return xxh3.HashString(shelf + name), true }) // what can't be listed is missing
+			listed[s] = make(map[uint64]bool, len(names))
+			for _, name := range names {
+				listed[s][name] = true
+			}
+		}
+		for extent := range f.Extents.Sums {
+			if !listed[s][xxh3.HashString(archivedName(f.Extent(extent)))] {
+				return false
+			}
+		}
+		return true
+	}
+}
+
 // get takes an extent that is missing for damage.
 func (a Archive) get(p transfer.Part) ([]byte, error) {
 	data, err := a.vault.get(archivedName(p))

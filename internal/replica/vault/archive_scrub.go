@@ -49,14 +49,19 @@ func (w *extentWalk) advance() {
 	}
 }
 
-// begin takes the files that have left, and those that will with the next snapshot.
+// begin takes the files that have left, those that will with the next snapshot, and the tables that may have left other replicas.
 func (s *archiveScrub) begin(listing *raftgroup.Listing, pins *archiving.State) {
 	*s = archiveScrub{dueAt: s.dueAt}
-	verified := pins.VerifiedSet()
+	verified, tables := pins.VerifiedSet(), readTables(pins.Tables)
 	for i := range listing.Files {
 		if f := &listing.Files[i]; f.Archived || f.MayWait() && verified[cold.Mark(listing.Lineage, f)] {
-			s.left.files, s.count = append(s.left.files, *f), s.count+len(f.Extents.Sums)
+			s.left.files = append(s.left.files, *f)
+			delete(tables, f.Name)
 		}
+	}
+	s.left.files = append(s.left.files, tables.inOrder()...)
+	for _, f := range s.left.files {
+		s.count += len(f.Extents.Sums)
 	}
 }
 
@@ -101,7 +106,7 @@ func (a *archivist) check(listing *raftgroup.Listing, pins *archiving.State) (_ 
 		}
 		return &archiving.Command{Whole: making}, 0, nil
 	}
-	err := a.archive.secure(s.left.part(), listing.Read)
+	err := a.archive.secure(s.left.part(), a.readerOf(listing))
 	if _, unread := errors.AsType[unreadError](err); unread {
 		if s.unreadSince == nil {
 			s.unreadSince = &now

@@ -58,7 +58,12 @@ func newArchivist(s *site) *archivist {
 // ReadArchive calls done with an extent of an archived file, or with nil.
 func (k *Keeper) ReadArchive(p transfer.Part, done func([]byte)) {
 	a := k.archivist
-	a.reads.Post(func() { done(Archive{&Vault{store: a.calls, Owner: k.Owner, root: k.Owner.root()}}.Read(p)) })
+	a.reads.Post(func() { done(k.archiveIn(a.calls).Read(p)) })
+}
+
+// archiveIn doesn't look at the marker, since whatever is read has a sum.
+func (s *site) archiveIn(store Store) Archive {
+	return Archive{&Vault{store: store, Owner: s.Owner, root: s.Owner.root()}}
 }
 
 func (a *archivist) step() {

@@ -75,6 +75,9 @@ func (c *curator) tend(v *View) error {
 		c.verified.Store(nil) // whatever is there when it comes back must be compared with the log again
 		return err
 	}
+	if v.State.Damage != nil {
+		c.readBack.hurry()
+	}
 	if len(c.garbage) > 0 && !v.Pinned {
 		return c.prune(vault)
 	}

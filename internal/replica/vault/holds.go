@@ -64,3 +64,29 @@ func (v *Vault) lists(snapshot SnapshotName, files []transfer.File) (bool, error
 	}
 	return true, nil
 }
+
+// Lister gives the test of whether one of the vault's snapshots lists a file, with the same content. It reads each list once, and no file.
+func (v *Vault) Lister() func(*transfer.File) bool {
+	listed, read := map[uint64]bool{}, map[settled]bool{}
+	note := func(files []file) {
+		for _, f := range files {
+			listed[markOf(f.Name, f.Content)] = true
+		}
+	}
+	names, _ := list(v, snapshotShelf, "", "", parseSnapshotName) // what can't be read is missing
+	for _, name := range names {
+		m, err := v.getManifest(name)
+		if err != nil {
+			continue
+		}
+		note(m.Files)
+		for _, s := range m.Settled {
+			if !read[s] {
+				files, _ := v.getSettled(&s)
+				read[s] = true
+				note(files)
+			}
+		}
+	}
+	return func(f *transfer.File) bool { return listed[markOf(f.Name, contentOf(f))] }
+}

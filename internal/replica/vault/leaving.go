@@ -61,7 +61,7 @@ func (a *archivist) leave(v *View, listing *raftgroup.Listing, pins *archiving.S
 			}
 			return nil, idle, err
 		}
-		return &archiving.Command{Pin: a.batch.marks}, 0, nil
+		return &archiving.Command{Pin: a.batch.marks, Tables: describeTables(a.batch.left.files)}, 0, nil
 	case b.left.ended():
 		if err := a.archive.vault.checkInPlace(); err != nil {
 			return nil, 0, err

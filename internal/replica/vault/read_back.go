@@ -11,6 +11,8 @@ import (
 const (
 	// readBackBytes is read in each second, of the files and of the log. It is the least pace of a replica's own scrub: 180 GB a day.
 	readBackBytes = 2 << 20
+	// hurriedBytes takes its place for the files after damage has been found.
+	hurriedBytes = 32 << 20
 	// readBackSteps is the most seconds' worth that a pass over the files takes, so a large vault is read faster.
 	// The reads themselves may take as long again, and the pass still ends within a week.
 	readBackSteps = 7 * 86400 / 2

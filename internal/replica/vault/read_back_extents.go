@@ -20,7 +20,12 @@ type extentPass struct {
 	owed int64
 	// looked counts the shards that have been listed for missing extents.
 	looked uint64
+	// hurried is how many more passes must end before the pace is the usual one.
+	hurried int
 }
+
+// hurry has all extents read at a quicker pace, since damage seldom comes alone. That takes the rest of this pass and the next.
+func (p *extentPass) hurry() { p.hurried = 2 }
 
 func inOrder(extents []extent) []extent {
 	slices.SortFunc(extents, func(a, b extent) int { return strings.Compare(a.Name, b.Name) })
@@ -37,7 +42,7 @@ func (p *extentPass) plan(v *Vault, m *manifest, random uint64) (*shipping.Damag
 			part = &m.Settled[random%uint64(len(m.Settled)+1)-1]
 		}
 	case ended:
-		p.nextExtent = ""
+		p.nextExtent, p.hurried = "", max(p.hurried-1, 0)
 	case p.part != settled{}:
 		if part = m.settledIn(p.part.List.shard()); part == nil {
 			part, p.nextExtent = m.settledAfter(p.part.List.shard()), ""
@@ -143,6 +148,9 @@ func (p *extentPass) step(v *Vault) (*shipping.Damage, error) {
 		return nil, nil
 	}
 	pace := max(readBackBytes, p.manifest.bytes()/readBackSteps)
+	if p.hurried > 0 {
+		pace = max(pace, hurriedBytes)
+	}
 	for p.owed = max(p.owed-pace, 0); p.owed < pace; {
 		at := p.nextIn()
 		if at < len(p.extents) {

@@ -135,9 +135,11 @@ func (u *uploader) begin(v *View) (err error) {
 	if held == nil { // it is being replaced, or the replica's scrub will find the damage
 		return nil
 	}
-	if now := u.Replica.View(); held.Point.Index < s.Wanted() || !now.Open || now.Lineage != v.Lineage {
+	now := u.Replica.View()
+	if held.Point.Index < s.Wanted() || !now.Open || now.Lineage != v.Lineage {
 		return held.Close()
 	}
+	u.addTables(held, &now, vault)
 	if u.current, err = vault.newUpload(plan, held); err != nil {
 		_ = held.Close()
 	}

@@ -27,7 +27,7 @@ func Fetch(sources []Source, p transfer.Part) []byte {
 }
 
 // Reader reads a cold file of a folder, and takes what is missing there from some sources.
-// If none has an extent, the error wraps disk.ErrCold. It has one caller at a time.
+// If none has an extent, the error wraps disk.ErrCold. It has one caller at a time. With no FS it reads only the sources.
 type Reader struct {
 	FS      vfs.FS
 	Dir     string
@@ -44,7 +44,10 @@ func (r *Reader) ReadAt(buf []byte, offset int64) (int, error) {
 	return readExtents(&r.File, buf, offset, func(extent int, into []byte, within int64) error {
 		p := r.File.Extent(extent)
 		if r.data == nil || r.extent != extent {
-			if r.extent, r.data = extent, onDisk(r.FS, r.FS.PathJoin(r.Dir, p.Name), &r.File, extent); r.data == nil {
+			if r.extent, r.data = extent, nil; r.FS != nil {
+				r.data = onDisk(r.FS, r.FS.PathJoin(r.Dir, p.Name), &r.File, extent)
+			}
+			if r.data == nil {
 				r.data = Fetch(r.Sources, p)
 			}
 		}
