@@ -89,4 +89,6 @@ Two other cures for the tables were weighed and not built. Merges could wait for
 The simulator's paging was no fault in the product: clients page too, and each row is still checked. It does hide the limit on a read that needs more than the cache.
 The simulator's one-block segments still make training read cold blocks, so its storms can't require that no replica closes.
 
+**Open:** details can leave the disk before their parcels have been delivered. The link then needs a store to send them, and in one storm they never arrived, probably because a group needs more than the cache holds. A file of details should stay hot until its destinations have reported its parcels.
+
 Not tried: real processes beside the last release, a retired or moved outpost, the lock's cost to a catch-up, and the cause of the slow resumed `verify`.
