@@ -33,7 +33,7 @@ type backlogs struct {
 	links linkReports
 	reads readChecker
 
-	latest atomic.Pointer[backlogView]
+	latest *atomic.Pointer[backlogView]
 }
 
 // backlogView is what the reports said after one closing. heard and behind have a bit for each outpost.

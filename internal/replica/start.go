@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/contacts"
@@ -45,7 +46,7 @@ func Start(c Config) (*Replica, error) {
 	r.Watch("final", loops.Final)
 
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
-	r.vault = &vaulting{place: here, state: state, group: group, now: now, clock: r.time}
+	r.vault = &vaulting{place: here, state: state, group: group, now: now, clock: r.time, reports: new(atomic.Pointer[backlogView])}
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
@@ -69,7 +70,7 @@ func Start(c Config) (*Replica, error) {
 		reporter: r.reporter, closer: r.closer, registrar: registrar, carrying: r.carrying, notary: r.notary, links: links, reads: r, onFrozen: r.closer.wake,
 	}
 	auditor := newAuditor(&auditor{place: here, state: state, loop: chores, now: now, closer: r.closer, registrar: registrar, carrying: r.carrying, control: r.controller, reads: r})
-	backlogs := &backlogs{place: here, state: state, links: links, reads: r}
+	backlogs := &backlogs{place: here, state: state, links: links, reads: r, latest: r.vault.reports}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, trigger: loop.Trigger(proposing, r.stepper.step), now: now, limit: c.Options.StepLimit,
 		links: r.carrying, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,

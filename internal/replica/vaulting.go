@@ -47,6 +47,8 @@ type vaulting struct {
 	// shipped is the vault's part of the ledger, as of the last command.
 	shipped atomic.Pointer[shipping.State]
 	watch   vaultWatch
+	// reports is what the other outposts last said that they hold.
+	reports *atomic.Pointer[backlogView]
 	// pins is nil if the outpost has no archive. archived is the archive's part of the ledger, as of the last command.
 	pins     *pins
 	archived atomic.Pointer[archiving.State]
@@ -212,6 +214,10 @@ func (v *vaulting) View() vault.View {
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Holders.Filling != 0 || v.pinning(),
 		Takeovers: g.Takeovers, Aborted: g.Aborted, Tables: v.archived.Load().Tables,
+	}
+	view.Deliveries = vault.Deliveries{Home: v.home, Held: s.Details.Parcels()}
+	if heard := v.reports.Load(); heard != nil {
+		view.Deliveries.Reported = heard.parcels
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

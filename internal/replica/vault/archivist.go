@@ -45,8 +45,9 @@ type archivist struct {
 	lookedAt time.Duration
 	batch    *batch
 	// retryAt is when to try again after a batch has failed.
-	retryAt time.Duration
-	scrub   archiveScrub
+	retryAt    time.Duration
+	scrub      archiveScrub
+	deliveries deliveryWatch
 }
 
 func newArchivist(s *site) *archivist {

@@ -130,7 +130,7 @@ func (a *archivist) plan(v *View, listing *raftgroup.Listing, pins *archiving.St
 		}
 		return f.Archived || leaves
 	})
-	if !Crowded(kept, a.Archive.Disk) || len(candidates) == 0 {
+	if candidates = a.deliveries.sift(v, candidates); !Crowded(kept, a.Archive.Disk) || len(candidates) == 0 {
 		return nil, nil
 	}
 	inVault, err := a.newest(v)
