@@ -89,6 +89,8 @@ Two other cures for the tables were weighed and not built. Merges could wait for
 The simulator's paging was no fault in the product: clients page too, and each row is still checked. It does hide the limit on a read that needs more than the cache.
 The simulator's one-block segments still make training read cold blocks, so its storms can't require that no replica closes.
 
-**Open:** details can leave the disk before their parcels have been delivered. The link then needs a store to send them, and in one storm they never arrived, probably because a group needs more than the cache holds. A file of details should stay hot until its destinations have reported its parcels.
+**Details could leave the disk before their parcels had been delivered.** The link then needed a store to send them, and in one storm they never arrived. The leader now pins a file of details only once every destination has reported
+the parcels that had been made when it first saw that file. So a blackout's details stay on disk, as its entries do. Making such a file hot was weighed too, but the log keeps no lower bound on a destination's pages that only rises.
+A destination that is restored can still ask for parcels that have left, and those then come through the cache. The model that fixed this had no second reader.
 
 Not tried: real processes beside the last release, a retired or moved outpost, the lock's cost to a catch-up, and the cause of the slow resumed `verify`.
