@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -102,6 +103,9 @@ func (c *conn) Read(p []byte) (n int, err error) {
 		defer func() { _ = c.SetReadDeadline(time.Time{}) }()
 	}
 	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
+		if errors.Is(err, os.ErrDeadlineExceeded) && c.look((*tally).withinText) { // net/http would take half a line for a whole one, and call a sound request malformed
+			c.cut()
+		}
 		return 0, err
 	}
 	c.socket.sealed = 0

@@ -82,3 +82,13 @@ func TestBusyConnectionsTakeTurnsWhileOthersHaveTheMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatStallsInTheMiddleOfALineIsNotCalledMalformed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := piped(t, echo).dial(t)
+		go func() { _, _ = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: x\r\nContent-Len") }() // it may be closed
+		if answer, err := io.ReadAll(conn); len(answer) > 0 || err != nil {
+			t.Errorf("it got %q, %v", answer, err)
+		}
+	})
+}

@@ -88,6 +88,9 @@ func (t *tally) receivedText(p []byte) {
 	}
 }
 
+// withinText reports whether an HTTP/1 request's headers have begun and not ended.
+func (t *tally) withinText() bool { return !t.pastHeaders && t.text > 0 }
+
 // hasTooManyHeaders is asked before a read. If net/http wants more of a request's headers, all that it has read of them was headers.
 func (t *tally) hasTooManyHeaders() bool { return !t.pastHeaders && t.lines > 2*maxHeaderFields }
 
