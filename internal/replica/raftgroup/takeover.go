@@ -102,6 +102,9 @@ func (t *takingOver) advance() {
 		v.Finished = r.log.State().Commit >= r.configurations[len(r.configurations)-1].from
 		r.queued.sync = r.queued.sync || !v.Finished
 	}
+	if t.Partner() < 0 { // the next attempt must not pair with what the last one heard
+		t.partnerUntil = 0
+	}
 	if h, slot := &t.partner, t.Partner(); g.ticks < t.partnerUntil && slotOf(h.id) == slot {
 		v.Partner = &takeover.Report{Record: h.takeovers, ID: h.id, Placement: h.placements[slot], Last: h.last}
 		v.Partner.Raft.Term, v.Partner.Raft.Commit = h.term, h.commit.Index
