@@ -2,8 +2,10 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/storage/block"
@@ -41,7 +43,7 @@ func (qs *Queries) FeedWithUnreleased(id entry.Account, cursor []byte, limit int
 
 // FeedWithDetails is Feed, or FeedWithUnreleased, for a reader that may see the account's details. Its rows have them, and it gives LateDetails.
 func (qs *Queries) FeedWithDetails(id entry.Account, cursor []byte, limit int, unreleased bool) (Page, error) {
-	return qs.follow(qs.ofAccount(id, limit, unreleased, true), cursor)
+	return shortenIfCold(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccount(id, limit, unreleased, true), cursor) })
 }
 
 // FeedOfAll is Feed for some accounts of this outpost. Each entry comes exactly once as final,
@@ -52,7 +54,17 @@ func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit 
 
 // FeedOfAllWithDetails is FeedOfAll for a reader that may see the accounts' details.
 func (qs *Queries) FeedOfAllWithDetails(accounts entry.AccountRanges, cursor []byte, limit int) (Page, error) {
-	return qs.follow(qs.ofAccounts(accounts, limit, true), cursor)
+	return shortenIfCold(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccounts(accounts, limit, true), cursor) })
+}
+
+// shortenIfCold gives a shorter page if the whole one needs old data that is not here. Late details can lie all over the history,
+// so a whole page may need more of the archive than its cache holds, and would then never be given.
+func shortenIfCold(limit int, read func(limit int) (Page, error)) (Page, error) {
+	for ; ; limit /= 2 {
+		if page, err := read(limit); limit <= 1 || !errors.Is(err, disk.ErrCold) {
+			return page, err
+		}
+	}
 }
 
 func (qs *Queries) ofAccount(id entry.Account, limit int, unreleased, asked bool) *lateFeed {
