@@ -184,3 +184,38 @@ Both the code and the test bed changed, so **this doesn't show how much of the g
 | Committing steps; applying them | 6%; 1% |
 
 Mars used 3.1 of its 8 cores. Its backlog was still 384 million entries after 60 minutes, and 229 million after 85. From then on it kept pace with the link, so the 9 minutes over the limit are the link's.
+
+### With references
+
+This is one verified run of e9f635b1 with `--references`, on 20 more such machines at the same time. It had 470 million dark payments, since the full number needs 0.2 GB more disk than a machine had.
+Mars's leader handed over as sick twice, and earth-1's three times, over the whole run.
+
+| | Without | With |
+|---|---|---|
+| The catch-up; its floor, minutes | 151; 142 | 177; 138 |
+| Details are all at Mars, minutes | | 264 |
+| Acknowledgements: median; p99, ms | 7.7; 40 | 14.7; 240 |
+| Mars's busiest replica: cores; the collector's share | 3.1; 3% | 4.5; 10% |
+| Its share of the time in taking in; making final; applying payments; waiting for the link | 20; 17; 4; 55% | 45; 36; 12; 29% |
+| A statement; a search: p99, ms | 39 | 156; 123 |
+
+**References cost 20% here, where the runs at a twelfth of the size showed 2%.** After 156 minutes Mars lacked 55 million entries, and had 200 million more still to make final, so its CPU was behind as well as the link.
+Each stage took about twice as long. We did not find how much of that is the details' and how much the host's, since the two runs had different machines.
+Reading every payment's details back, at both its homes, took the checker 22 minutes. At a twelfth of the size, cfb0ff15 took 9,801 and 9,888 s with references and 9,560 to 9,691 without, and its details took 14,011 and 14,090 s.
+
+## What the audit trail costs
+
+c0cec474 has banks' positions, returns, receipts, four eyes and the audit trail. It ran in turns with 09e19816 on 32 cores, and all runs verified. The host withheld far more CPU from the new build.
+
+| In order | 09e19816 | c0cec474 | 09e19816 | c0cec474 | 09e19816 | c0cec474 |
+|---|---|---|---|---|---|---|
+| CPU withheld; used, s | 7; 417 | 196; 556 | 57; 425 | 144; 563 | 63; 436 | 133; 546 |
+| `steady --outposts 3`: median; p99, ms | 2.9; 8.5 | 10.6; 44 | 3.7; 9.3 | 6.9; 19 | 4.3; 12 | 6.5; 16 |
+| Batches, million a second | 1.40 | 1.11 | 1.42 | 1.22 | 1.30 | 1.24 |
+| Single payments, thousand a second | 112 | 41 | 78 | 49 | 83 | 44 |
+| Payments' p99 beside 10,000 holders on TLS at the leader, ms | 8.4 | 8.8 | 6.7 | 9.3 | 6.7 | 6.1 |
+| The same while all reconnect | 115 | 274 | 246 | 778 | 169 | 415 |
+
+Before the trail, net/http had 96 thousand single payments against 110, and the same median. The benchmarks pay with an operator's token, so each request now makes a record, which a holder's or a gateway's doesn't.
+One rough local pair gave 88 thousand against 128. Its profile was flat: describing the request took 4% of the leader's CPU, and no other new function stood out. The cause is not established, and a gateway's payments were not timed.
+The 157 ms beside holders at the leader, from [one rough run](net-http.md#speed), did not recur.
