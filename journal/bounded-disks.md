@@ -92,6 +92,6 @@ The simulator's one-block segments still make training read cold blocks, so its 
 **Details could leave the disk before their parcels had been delivered.** The link then needed a store to send them, and in one storm they never arrived. The leader now pins a file of details only once every destination has reported
 the parcels that had been made when it first saw that file. So a blackout's details stay on disk, as its entries do. Making such a file hot was weighed too, but the log keeps no lower bound on a destination's pages that only rises.
 A destination that is restored can still ask for parcels that have left, and those then come through the cache. The same storm then never ended for another reason. A feed's page with late details needed more than the cache held, so each try evicted what the last had fetched. Asking one replica only, or for 100 rows in place of 500, didn't help.
-A feed with details now halves a page that misses, down to one row. The model that fixed these two had no second reader.
+A feed with details now halves a page that misses archived data, down to one row. Halving only for a reader that is owed details was not enough. The model that fixed these two had no second reader.
 
 Not tried: real processes beside the last release, a retired or moved outpost, the lock's cost to a catch-up, and the cause of the slow resumed `verify`.

@@ -216,6 +216,15 @@ c0cec474 has banks' positions, returns, receipts, four eyes and the audit trail.
 | Payments' p99 beside 10,000 holders on TLS at the leader, ms | 8.4 | 8.8 | 6.7 | 9.3 | 6.7 | 6.1 |
 | The same while all reconnect | 115 | 274 | 246 | 778 | 169 | 415 |
 
+Three more pairs then ran on a quiet host, which withheld under 3 s from each run.
+
+| | 09e19816 | c0cec474 |
+|---|---|---|
+| `steady --outposts 3`: median, ms | 2.69, 2.50, 2.64 | 2.82, 2.70, 2.75 |
+| Batches, million a second | 1.48, 1.54, 1.45 | 1.45, 1.49, 1.44 |
+| Single payments, thousand a second | 115, 114, 112 | 79, 77, 81 |
+| Payments' p99 while 10,000 holders on TLS reconnect, ms | 84, 45, 37 | 152, 174, 112 |
+
 Before the trail, net/http had 96 thousand single payments against 110, and the same median. The benchmarks pay with an operator's token, so each request now makes a record, which a holder's or a gateway's doesn't.
 One rough local pair gave 88 thousand against 128. Its profile was flat: describing the request took 4% of the leader's CPU, and no other new function stood out. The cause is not established, and a gateway's payments were not timed.
 The 157 ms beside holders at the leader, from [one rough run](net-http.md#speed), did not recur.

@@ -15,6 +15,8 @@ var ErrCold = errors.New("old data has not been fetched yet")
 type ColdRead struct {
 	Path   string
 	Offset int64
+	// Archived says that the file has left the disk, so what is fetched of it stays only while the cache has room.
+	Archived bool
 }
 
 func (c *ColdRead) Error() string {

@@ -43,7 +43,7 @@ func (qs *Queries) FeedWithUnreleased(id entry.Account, cursor []byte, limit int
 
 // FeedWithDetails is Feed, or FeedWithUnreleased, for a reader that may see the account's details. Its rows have them, and it gives LateDetails.
 func (qs *Queries) FeedWithDetails(id entry.Account, cursor []byte, limit int, unreleased bool) (Page, error) {
-	return shortenIfCold(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccount(id, limit, unreleased, true), cursor) })
+	return shortenIfArchived(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccount(id, limit, unreleased, true), cursor) })
 }
 
 // FeedOfAll is Feed for some accounts of this outpost. Each entry comes exactly once as final,
@@ -54,14 +54,15 @@ func (qs *Queries) FeedOfAll(accounts entry.AccountRanges, cursor []byte, limit 
 
 // FeedOfAllWithDetails is FeedOfAll for a reader that may see the accounts' details.
 func (qs *Queries) FeedOfAllWithDetails(accounts entry.AccountRanges, cursor []byte, limit int) (Page, error) {
-	return shortenIfCold(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccounts(accounts, limit, true), cursor) })
+	return shortenIfArchived(limit, func(limit int) (Page, error) { return qs.follow(qs.ofAccounts(accounts, limit, true), cursor) })
 }
 
-// shortenIfCold gives a shorter page if the whole one needs old data that is not here. Late details can lie all over the history,
+// shortenIfArchived gives a shorter page if the whole one needs archived data that is not here. Details can lie all over the history,
 // so a whole page may need more of the archive than its cache holds, and would then never be given.
-func shortenIfCold(limit int, read func(limit int) (Page, error)) (Page, error) {
+func shortenIfArchived(limit int, read func(limit int) (Page, error)) (Page, error) {
 	for ; ; limit /= 2 {
-		if page, err := read(limit); limit <= 1 || !errors.Is(err, disk.ErrCold) {
+		page, err := read(limit)
+		if missed, cold := errors.AsType[*disk.ColdRead](err); limit <= 1 || !cold || !missed.Archived {
 			return page, err
 		}
 	}

@@ -160,5 +160,5 @@ func (c *FS) missed(spots []spot) error {
 	for _, s := range spots {
 		c.onMiss(s)
 	}
-	return &disk.ColdRead{Path: spots[0].path, Offset: spots[0].part().Offset}
+	return &disk.ColdRead{Path: spots[0].path, Offset: spots[0].part().Offset, Archived: spots[0].Archived}
 }
