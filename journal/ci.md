@@ -98,11 +98,13 @@ and a catch-up flushes the cache of decoded blocks in between. That was the prod
 The simulated disks fail by the count of reads, so these need not be the same runs before and after.
 
 A whole run of 17dd6899 then took 1,968 s and 863 core-minutes, with a few other jobs beside it. **It failed.** Three failures have been fixed or answered since: a takeover straight after an abort, a feed on a bounded disk, and a 400 in a storm, whose cause is not established.
+Five seeds of `TestRandomBanks` failed `exactly-once` through a fault in the simulator's client. When a bank's freeze was refused because a shop had closed the account, it told the checker of the previous entry again.
+It now expects that refusal in worlds with both banks and shops, and every seed passes. No second model has read that change.
+
 These seeds are still open. None has been changed or skipped. Run one with `go test -tags long ./internal/lab/sim -run 'NAME$/^SEED$'`.
 
 | Test | Seeds | Finding | What is known |
 |---|---|---|---|
-| `TestRandomBanks` | 5, 8, 24, 25, 29 | `exactly-once`: a history holds 1 to 5 fewer entries than were acknowledged | All five have shops, which 21455f64 added. A day's close has 5 entries and an assignment 1, and the checker leaves both out of what is held. So a false alarm is likely, but not shown |
 | `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | By reading, the checker allows only for lost requests and releases, and not for lost closes or assignments. Not confirmed by a run |
 | `TestRandomCoversWithCreditOnArrival` | 2 | `spendable`: an account spent money that was not final, advised or cleared | **Untraced, and it may be real** |
 | `TestRandomUpkeep` | 2 | Old keys never ended, after an outpost had retired | **Untraced.** Receipts changed how a leaver's keys end |
