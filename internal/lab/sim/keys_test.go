@@ -21,10 +21,12 @@ type admins struct {
 	inUse map[entry.Outpost]keyring.Card
 	// offered is the last generation that any replica was offered.
 	offered map[entry.Outpost]keyring.Generation
+	// told has the replicas that took the last step of the last rotation.
+	told map[entry.Outpost][]*Machine
 }
 
 func (w *World) admins() *admins {
-	return &admins{w, map[entry.Outpost]keyring.Card{}, map[entry.Outpost]keyring.Generation{}}
+	return &admins{w, map[entry.Outpost]keyring.Card{}, map[entry.Outpost]keyring.Generation{}, map[entry.Outpost][]*Machine{}}
 }
 
 func (m *Machine) give(grant *keyring.Grant) {
@@ -48,7 +50,7 @@ func (a *admins) offer(home entry.Outpost, now bool) *keyring.Grant {
 
 func (a *admins) rotate(now bool, told ...*Machine) {
 	grant := a.offer(told[0].Home, now)
-	a.inUse[told[0].Home] = grant.Card
+	a.inUse[told[0].Home], a.told[told[0].Home] = grant.Card, told
 	var slots network.SlotSet
 	for _, m := range told {
 		m.give(grant)
@@ -56,6 +58,19 @@ func (a *admins) rotate(now bool, told ...*Machine) {
 	}
 	to := check.Keys{InUse: uint32(grant.Card.Generation), Oldest: uint32(grant.Card.Oldest)}
 	a.Checker.Rotated(told[0].Home, to, slots, len(a.Outposts[told[0].Home]))
+}
+
+// owed is the generation that an outpost must come to use. That is its last rotation's, unless every replica
+// that took its last step has been removed. Then it is the newest that any of the others was given or has heard of.
+func (a *admins) owed(home entry.Outpost) (newest keyring.Generation) {
+	all := a.Outposts[home]
+	if slices.ContainsFunc(a.told[home], func(m *Machine) bool { return slices.Contains(all, m) }) {
+		return a.inUse[home].Generation
+	}
+	for _, m := range all {
+		newest = max(newest, m.Replica.Keys().View().InUse)
+	}
+	return newest
 }
 
 // awaitOneKey waits until each link opens under one key alone, which the newest generations of its ends make.
@@ -74,7 +89,7 @@ func (a *admins) awaitOneKey() {
 				if receiver.Held > receiver.InUse { // a rotation was cut off, and what it offered is accepted too
 					opening = opening[max(len(opening)-1, 0):]
 				}
-				if sender.Awaits(to) || receiver.Awaits(from) || receiver.Known[from].Oldest != a.inUse[l.From].Generation ||
+				if sender.Awaits(to) || receiver.Awaits(from) || receiver.Known[from].Oldest != a.owed(l.From) ||
 					len(opening) != 1 || !slices.Equal(opening, sender.Link(to).Sealing) {
 					return false
 				}
