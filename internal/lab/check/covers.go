@@ -93,6 +93,8 @@ func (lr *lossReview) creditsMet(account entry.Account, call period) *creditsThe
 
 // standIn is a cover, or a credit from a tail, that a restore made at some time within a period.
 type standIn struct {
+	stream entry.Outpost
+	number entry.Number
 	stamp  entry.Stamp
 	amount entry.Amount
 	made   period
@@ -112,10 +114,21 @@ func (lr *lossReview) leeway(account entry.Account, cleared entry.Stamp, call pe
 	return max(lost, 0), added
 }
 
+// replacedOnArrival sums the stand-ins that had cleared on arrival for a call, of restores that were not over before it.
+// Each took the place of lost credits, so an account can't spend both.
+func (lr *lossReview) replacedOnArrival(account entry.Account, arrived Arrived, called int64) (sum entry.Amount) {
+	for _, s := range lr.madeByRestores[account] {
+		if s.number <= arrived.count(s.stream) && called < s.made.until {
+			sum += s.amount
+		}
+	}
+	return sum
+}
+
 // noteMadeByRestore follows a stream's entry n.
 func (lr *lossReview) noteMadeByRestore(e record, n entry.Number) {
 	if cut, by := lr.opening(e.stream, n); (e.kind == entry.Cover || cut.InPlace) && e.to.Home() != e.stream {
-		lr.madeByRestores[e.to] = append(lr.madeByRestores[e.to], standIn{e.stamp, e.amount, lr.restoreBy(e.stream, by)})
+		lr.madeByRestores[e.to] = append(lr.madeByRestores[e.to], standIn{e.stream, n, e.stamp, e.amount, lr.restoreBy(e.stream, by)})
 	}
 }
 

@@ -188,6 +188,64 @@ func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 	}
 }
 
+// Cy has a wage of 10 on an advice, and two later gifts of 5 from the third outpost. The wage is lost, and covered.
+func TestALostCreditOnAnAdviceAddsToCreditsThatHaveArrived(t *testing.T) {
+	for name, test := range map[string]struct {
+		spent   entry.Amount
+		cleared entry.Stamp
+		arrived []entry.Number
+		want    string
+	}{
+		"the wage and the gift that has arrived":  {15, 15, []entry.Number{1, 0, 2}, ""},
+		"a gift that has not arrived":             {16, 15, []entry.Number{1, 0, 2}, "spends 1 that"},
+		"neither gift has arrived":                {15, 15, []entry.Number{1, 0, 1}, "spends 5 that"},
+		"no advice has come":                      {15, 0, []entry.Number{1, 0, 2}, "spends 10 that"},
+		"the cover has arrived":                   {15, 15, []entry.Number{2, 0, 2}, ""},
+		"the wage and the cover that has arrived": {16, 15, []entry.Number{2, 0, 2}, "spends 1 that"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker, dee := New(network.Scaled(3, 3)), entry.NewAccount(2, 1)
+			checker.AnswersTellArrivals = true
+			checker.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
+			r := &lossRun{Checker: checker, Restores: checker.NewRestores(), rows: []row{
+				{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: 100}},
+				{1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
+				{2, entry.Entry{Stamp: 1, Kind: entry.Open, To: dee, Amount: 100}},
+				{1, entry.Entry{Stamp: 2, Kind: entry.Choice, Memo: entry.OnArrival}},
+				{0, entry.Entry{Stamp: 20, Kind: entry.Cover, To: cy, Amount: 10}},
+				{2, entry.Entry{Stamp: 25, From: dee, To: cy, Amount: 5}},
+				{2, entry.Entry{Stamp: 26, From: dee, To: cy, Amount: 5}},
+				{1, entry.Entry{Stamp: 40, From: cy, To: ann, Amount: test.spent}},
+			}}
+			r.ask("wage", Reply{ID: firstID(2), Final: 3})
+			r.Life(2).Holds(0, 2)
+			r.Lose(0, r.tick(), nil)
+			r.Lose(2, r.tick(), nil)
+			r.Sent(r.Life(1), "rent", Fields{From: cy, To: ann, Amount: test.spent}, r.tick())
+			r.Answered(r.Life(1), "rent", Reply{
+				ID: entry.ID{Stream: 1, Number: 3}, Final: 3, Cleared: test.cleared, Arrived: ArrivedOf(test.arrived), Called: r.clock, Returned: r.tick(),
+			})
+			r.Life(0).Opened(nil, 7)
+			r.Life(0).Serves(r.tick())
+			r.Life(2).Serves(r.tick())
+			r.SoleClient(0, 2)
+			r.SoleClient(1, 3)
+			packed := pack(r.rows)
+			if _, err := r.Settle(packed, checker.Closings.Name); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {
+				t.Fatal(err)
+			}
+			if test.want != "" {
+				wantFinding(t, checker, RuleSpendable, test.want)
+			} else if found := r.Findings(); len(found) > 0 {
+				t.Error(found)
+			}
+		})
+	}
+}
+
 // Cy's outpost is lost with Ann's, and covers the wage itself. Cy then reads a balance.
 func TestACoverInItsPayeesOwnStreamCountsFromTheRestore(t *testing.T) {
 	for available, right := range map[entry.Amount]bool{10: true, 0: false, 20: false} {

@@ -158,11 +158,11 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 	if reach.Cleared != 0 {
 		lost = r.mayHaveSpent[entry.ID{Stream: debit.stream, Number: r.streams[debit.stream].count}]
 	}
-	short := payer.unconfirmed - payer.balance - lost
+	beyond := payer.unconfirmed
 	if r.AnswersTellArrivals {
-		short = min(short, r.arrivals.unarrivedOf(debit.from, reach)-payer.balance)
+		beyond = min(beyond, r.arrivals.unarrivedOf(debit.from, reach))
 	}
-	if short += payer.dated; short > 0 {
+	if short := beyond + payer.dated - payer.balance - lost; short > 0 {
 		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised, and that had not cleared on arrival",
 			r.id(debit), short, r.network.FormatAccount(debit.from), reach.Final, reach.Cleared)
 	}

@@ -136,7 +136,8 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 			t.Final = math.MaxInt64 // nothing says which credits were final then
 		}
 		if lost := lr.lostWhile(q.From, t.Called, t.Returned); lost > 0 {
-			if lr.checker.mayHaveSpent[entry.ID{Stream: p.by.home, Number: t.Number}] = lost; p.Cleared != 0 {
+			lr.checker.mayHaveSpent[entry.ID{Stream: p.by.home, Number: t.Number}] = max(lost-lr.replacedOnArrival(q.From, p.Arrived, t.Called), 0)
+			if p.Cleared != 0 {
 				t.lost, _ = lr.leeway(q.From, p.Cleared, period{t.Called, t.Returned})
 			}
 		}
