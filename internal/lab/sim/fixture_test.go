@@ -60,8 +60,8 @@ type facts struct {
 	Format5Replays []ledger.Answer
 	// Format6 is stored from format 6 on.
 	Format6 *format6Facts
-	// Format7Replays is stored from format 7 on.
-	Format7Replays []ledger.Answer
+	// Format7 is stored from format 7 on.
+	Format7 *format7Facts
 }
 
 const fixtureToken ledger.TokenID = 7
@@ -138,7 +138,7 @@ func (w *World) facts(format ledger.Format) facts {
 		f.Format6 = w.format6Facts(l)
 	}
 	if format >= ledger.Format7 {
-		f.Format7Replays = append(w.sendFormat7(inSnapshot), w.sendFormat7(inLog)...)
+		f.Format7 = w.format7Facts(l)
 	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
@@ -166,7 +166,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.storeFormat4(inSnapshot)
 	w.sendFormat5(inSnapshot)
 	w.storeFormat6(inSnapshot)
-	w.sendFormat7(inSnapshot)
+	w.storeFormat7(inSnapshot)
 	w.Must(w.command(Near, ledger.Control{Credit: entry.OnArrival}))
 	w.Wait(w.Submit(w.Bulk(Far, 4200)))
 	w.Converge()
@@ -192,7 +192,7 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.storeFormat4(inLog)
 	w.sendFormat5(inLog)
 	w.storeFormat6(inLog)
-	w.sendFormat7(inLog)
+	w.storeFormat7(inLog)
 	shown := w.facts(format)
 	m.CutPower()
 	shown.Digest = w.replayedDigest(m)
