@@ -76,7 +76,7 @@ Another model reviewed this. Its labels are model-labelled.
 | **One operator could pay alone after a restore from a last disk.** A batch with no approval passed as a retry if each of its keys had a record. A refusal in that disk's tail has one. The look-up also moved the key past the refusal, so the key then counted as new, and paid any amount to any payee | A batch passes only if a look-up on a copy of its keys gives every row an answer |
 | The retry of an atomic batch that had been paid was told that it needed approval, once the rule was on or its approval had expired | The same look-up |
 | A restore read the whole trail, which grows by 165 bytes with each of an operator's single payments | Files of 64 MiB that are cold once full, in the type that details had. A search strides back from the newest page, since a binary search would fetch a file from the middle of the history to list today's requests |
-| The record of a rotation, vouch or takeover was lost if its replica stopped before a majority returned, and a caller could avoid it by hanging up. Those calls are made when replicas are stopping | It waits in the replica's folder. It can still be lost in a crash between the change and that write, before the caller has an answer |
+| The record of a rotation, vouch or takeover was lost if its replica stopped before a majority returned, and a caller could avoid it by hanging up. Those calls are made when replicas are stopping | It waits in the replica's folder. That write came after the change, so a crash between them still lost it, as did an answer that could not be sent. Now it comes first, with an unknown outcome, and is replaced or deleted afterwards. A folder that can't be written doesn't stop a rescue |
 | Requests for approval counted for nothing towards the next snapshot, so 140 MB of them stayed in the log, to be replayed by each restart and restore | Their bytes count as work |
 | The console told a clerk to send a key that they had never seen | It names the request, and the same form then pays |
 

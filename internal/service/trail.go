@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"log/slog"
 	"strings"
 	"time"
 
@@ -103,22 +104,57 @@ func showRequest(act *oversight.Act) (text, key string, err error) {
 // recordLocal follows the calls that change one replica. Those work without a majority, so their records wait on disk until there is one.
 func (s *trailCalls) recordLocal(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		err, who := next(ctx, spec, stream), callerOf(ctx)
-		unknown := errors.Is(err, replica.ErrUnknown) // or else hanging up would hide a call
-		if call := who.overseen; err != nil && !unknown || call == nil || call.act == nil || !isLocal(spec.Procedure) || onlyAsks(spec.Procedure, call.act) {
-			return err
+		who := callerOf(ctx)
+		if who.overseen == nil || !isLocal(spec.Procedure) {
+			return next(ctx, spec, stream)
 		}
-		record := &api.RecordUpkeepRequest{Replica: s.folder.Name(), Token: who.ID.String(), Act: who.overseen.act.Append(nil)}
-		if unknown {
-			record.Replica += ", with an unknown outcome"
+		change := &localChange{ServerStream: stream, call: who.overseen, folder: s.folder, log: s.log}
+		err := next(ctx, spec, change)
+		switch {
+		case change.record == nil:
+		case change.done, errors.Is(err, replica.ErrUnknown):
+			go s.deliver(change.record, change.file)
+		default:
+			change.file.Forget()
 		}
-		data, _ := record.MarshalVT() // it fails only for a buffer of the wrong size
-		file, unsaved := s.folder.KeepUnsent(data)
-		if unsaved != nil { // the call may be the rescue from a full disk
-			s.log.Warn("a record for the audit trail is only in memory until there is a majority", "err", unsaved)
-		}
-		go s.deliver(record, file)
 		return err
+	}
+}
+
+// localChange is such a call. Its record is on disk before its handler has the request, so that no crash can leave a change without one.
+type localChange struct {
+	connect.ServerStream
+	call   *overseen
+	folder *folder.Replica
+	log    *slog.Logger
+	// record is nil if the call only asks.
+	record *api.RecordUpkeepRequest
+	file   folder.Unsent
+	done   bool
+}
+
+func (c *localChange) Receive(message any) error {
+	if err := c.ServerStream.Receive(message); err != nil || c.call.act == nil || onlyAsks(c.call.procedure, c.call.act) {
+		return err
+	}
+	c.file = c.folder.NewUnsent()
+	c.keep(", with an unknown outcome")
+	return nil
+}
+
+// Send is how a handler says that it has succeeded, even if its caller has hung up.
+func (c *localChange) Send(message any) error {
+	if c.done = true; c.record != nil {
+		c.keep("")
+	}
+	return c.ServerStream.Send(message)
+}
+
+func (c *localChange) keep(outcome string) {
+	c.record = &api.RecordUpkeepRequest{Replica: c.folder.Name() + outcome, Token: c.call.who.ID.String(), Act: c.call.act.Append(nil)}
+	data, _ := c.record.MarshalVT()            // it fails only for a buffer of the wrong size
+	if err := c.file.Write(data); err != nil { // the call may be the rescue from a full disk
+		c.log.Warn("a record for the audit trail is only in memory until there is a majority", "call", c.call.act.Call, "token", c.record.Token, "err", err)
 	}
 }
 

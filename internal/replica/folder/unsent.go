@@ -17,10 +17,9 @@ const unsentPrefix = "unsent-record-"
 // Unsent is the file of a record for the audit trail that waits for a majority. It is outside the data, so that it outlasts a restore.
 type Unsent string
 
-// KeepUnsent writes such a file.
-func (r *Replica) KeepUnsent(record []byte) (Unsent, error) {
-	path := filepath.Join(r.Dir, fmt.Sprint(unsentPrefix, time.Now().UnixNano()))
-	return Unsent(path), disk.WriteFile(vfs.Default, path, version, record)
+// NewUnsent names such a file.
+func (r *Replica) NewUnsent() Unsent {
+	return Unsent(filepath.Join(r.Dir, fmt.Sprint(unsentPrefix, time.Now().UnixNano())))
 }
 
 // Unsent lists those files, oldest first.
@@ -32,6 +31,11 @@ func (r *Replica) Unsent() (all []Unsent) {
 		}
 	}
 	return all
+}
+
+// Write replaces the record, all at once.
+func (u Unsent) Write(record []byte) error {
+	return disk.WriteFile(vfs.Default, string(u), version, record)
 }
 
 // Read gives the record.
