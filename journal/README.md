@@ -125,6 +125,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [baseline](baseline.md): The first version that verified, beside a later one.
 - [bottlenecks](bottlenecks.md): The bottleneck as it moved.
 - [where-the-time-goes](where-the-time-goes.md): Each phase of a full conjunction on separate machines, beside its limit.
+- [release-at-full-size](release-at-full-size.md): The full sizes, with references and killed leaders.
 - [catch-up](catch-up.md): Getting the full conjunction from 4.2 hours to 2.6.
 - [finalizing](finalizing.md): How fast a backlog becomes final.
 - [intake](intake.md): Where a step's time goes in a catch-up.
