@@ -60,7 +60,7 @@ func (m *Moment) Unpack(parcels []parcel.Parcel, outposts int) (a Arrived) {
 
 // open gives a parcel's records with their entries' numbers as keys, and reports whether they are in order, in its range and valid.
 func open(decoder *detaillog.Decoder, p *parcel.Parcel) ([]detaillog.Record, bool) {
-	records, err := decoder.Decode(nil, p.Body)
+	records, err := decoder.DecodeExcerpt(p.Body)
 	var before uint64
 	for i := range records {
 		r := &records[i]

@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/parcel"
 	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/ledger/roster"
-	"meridian.example/meridian/internal/storage/detaillog"
 )
 
 // View is the committed details as of one step. It implements parcel.Ledger.
@@ -103,24 +102,20 @@ func (v *View) Parcel(to entry.Outpost, first, last entry.Number) (parcel.Parcel
 	}
 	p.Incarnation, p.Last = m.life(m.Home, first)
 	p.Last = min(p.Last, last)
-	reader, body := m.log.Reader(), new(detaillog.Encoder)
+	reader := m.log.Reader()
 	defer reader.Close()
 	for n := first; n <= p.Last; { // a run of numbers whose serials follow each other
 		_, end := m.Drops.Origin(n)
-		end, serial := min(end, p.Last), m.Drops.Serial(n)
-		err := reader.Range(ownSource(m.Home, to), serial, serial+uint64(end-n), func(own *detaillog.Record) bool {
-			r, number := *own, n+entry.Number(own.Key-serial)
-			if r.Key = uint64(number-first) + 1; !body.Fits(&r, parcel.MaxBody) {
-				p.Last = number - 1
-				return false
-			}
-			body.Add(&r)
-			return true
-		})
-		if n = end + 1; err != nil {
+		end = min(end, p.Last)
+		low := m.Drops.Serial(n)
+		high := low + uint64(end-n)
+		body, through, err := reader.Excerpt(p.Body, ownSource(m.Home, to), low, high, uint64(n-first)+1, parcel.MaxBody)
+		if err != nil {
 			return p, err
 		}
+		if p.Body, n = body, end+1; through < high {
+			p.Last = end - entry.Number(high-through)
+		}
 	}
-	p.Body = body.AppendTo(nil)
 	return p, nil
 }

@@ -94,46 +94,100 @@ func (l *Log) FindOwn(source Source, key uint64) (Record, bool, error) {
 }
 
 // Range visits a source's records from one key to another, until visit gives false. They come in order if the source's keys rise.
-func (r *Reader) Range(source Source, low, high uint64, visit func(*Record) bool) (err error) {
-	wanted, shelves, more := bounds{low, high}, r.shelves(source), true
-	for i := 0; i < len(shelves) && more && err == nil; i++ {
+func (r *Reader) Range(source Source, low, high uint64, visit func(*Record) bool) error {
+	wanted := bounds{low, high}
+	return r.walk(source, wanted, func(l leaf) (bool, error) {
+		records, err := r.recordsOf(source, l)
+		return err == nil && visitWithin(records, wanted, visit), err
+	})
+}
+
+// leaf is a page of records, or if tailOf is set, that shelf's tail.
+type leaf struct {
+	pointer
+	tailOf *readShelf
+}
+
+// walk visits the leaves that may have some keys of a source, until visit gives false, as it must with an error.
+func (r *Reader) walk(source Source, wanted bounds, visit func(leaf) (bool, error)) (err error) {
+	shelves, more := r.shelves(source), true
+	for i := 0; i < len(shelves) && more; i++ {
 		s := &shelves[i]
-		for level := len(s.levels) - 1; level >= 0 && more && err == nil; level-- {
+		for level := len(s.levels) - 1; level >= 0 && more; level-- {
 			more, err = r.descend(source, level, s.levels[level], wanted, visit)
 		}
-		if more && err == nil && s.meets(wanted) {
-			if s.records == nil {
-				s.records, err = r.decoder.Decode(nil, s.tail)
-			}
-			more = visitWithin(s.records, wanted, visit)
+		if more && s.meets(wanted) {
+			more, err = visit(leaf{pointer{bounds: s.bounds}, s})
 		}
 	}
 	return err
 }
 
-// descend is Range under some pointers to pages of a level.
-func (r *Reader) descend(source Source, level int, pointers []pointer, wanted bounds, visit func(*Record) bool) (more bool, _ error) {
+// descend is walk under some pointers to pages of a level.
+func (r *Reader) descend(source Source, level int, pointers []pointer, wanted bounds, visit func(leaf) (bool, error)) (more bool, err error) {
 	for _, p := range pointers {
 		if !p.meets(wanted) {
 			continue
 		}
-		page, err := r.Page(p.page)
-		if err != nil {
-			return false, err
-		}
-		if page.Source != source || page.level != level {
-			return false, disk.CorruptFile(r.log.files.Path(p.page), "has a page of other details in the place of page %d", p.page)
-		}
+		var page *Page
 		if level == 0 {
-			more = visitWithin(page.Records, wanted, visit)
-		} else {
+			more, err = visit(leaf{pointer: p})
+		} else if page, err = r.pageOf(source, level, p.page); err == nil {
 			more, err = r.descend(source, level-1, page.pointers, wanted, visit)
 		}
-		if !more {
+		if !more || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// pageOf reads a page that must be of a source and a level.
+func (r *Reader) pageOf(source Source, level int, number int64) (*Page, error) {
+	page, err := r.Page(number)
+	if err == nil && (page.Source != source || page.level != level) {
+		return nil, r.misplaced(number)
+	}
+	return page, err
+}
+
+func (r *Reader) misplaced(number int64) error {
+	return disk.CorruptFile(r.log.files.Path(number), "has a page of other details in the place of page %d", number)
+}
+
+func (r *Reader) recordsOf(source Source, l leaf) (_ []Record, err error) {
+	if s := l.tailOf; s != nil {
+		if s.records == nil {
+			s.records, err = r.decoder.Decode(nil, s.tail)
+		}
+		return s.records, err
+	}
+	page, err := r.pageOf(source, 0, l.page)
+	if err != nil {
+		return nil, err
+	}
+	return page.Records, nil
+}
+
+// codingOf is recordsOf, left as they are coded.
+func (r *Reader) codingOf(source Source, l leaf) ([]byte, error) {
+	if l.tailOf != nil {
+		return l.tailOf.tail, nil
+	}
+	data, err := r.read(l.page)
+	if err != nil {
+		return nil, err
+	}
+	in := wire.Reader{Rest: data}
+	if level, of := readHead(&in); in.Err() != nil || level != 0 || of != source {
+		return nil, r.misplaced(l.page)
+	}
+	return in.Rest, nil
+}
+
+func readHead(in *wire.Reader) (level int, _ Source) {
+	in.Fixed(sumBytes)
+	return int(in.Byte()), readSource(in)
 }
 
 func visitWithin(records []Record, wanted bounds, visit func(*Record) bool) (more bool) {
@@ -155,9 +209,8 @@ func (r *Reader) Page(number int64) (*Page, error) {
 		return nil, err
 	}
 	in := wire.Reader{Rest: data}
-	in.Fixed(sumBytes)
-	page := &Page{Sum: xxh3.Hash(data), level: int(in.Byte()), Source: readSource(&in)}
-	if page.level > 0 {
+	page := &Page{Sum: xxh3.Hash(data)}
+	if page.level, page.Source = readHead(&in); page.level > 0 {
 		page.pointers = readPointers(&in, number)
 	} else if page.Records, err = r.decoder.Decode(nil, in.Rest); err != nil {
 		in.Fail()

@@ -24,8 +24,10 @@ const (
 	mostRecords = 4096
 	// recordBytes is the most that a record takes besides its two texts, which take at most a byte for each of theirs.
 	recordBytes = 48
-	countBytes  = 2
-	checkBits   = 16
+	// leastRecordBits is a bit each for the key, the UETR and the two texts.
+	leastRecordBits = 4
+	countBytes      = 2
+	checkBits       = 16
 	// longestGap is the most between two keys that is coded as a gap.
 	longestGap = 1 << 30
 )
