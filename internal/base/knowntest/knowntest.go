@@ -1,6 +1,6 @@
 // Package knowntest ties tests to the manual's lists of open bugs and of limits. The README has the bugs that lose data or give
 // a wrong answer, docs/performance.md the slow cases, and docs/known-issues.md the rest. docs/promises.md has the limits of
-// physics and of the fault model, and the changelog those of old data.
+// physics and of the fault model, and docs/formats/old-data.md those of old data.
 package knowntest
 
 import "testing"

@@ -15,7 +15,7 @@ func TestTheManualListsEveryKnownIssueAndNoOther(t *testing.T) {
 }
 
 func TestTheManualListsEveryLimitAndNoOther(t *testing.T) {
-	requireListed(t, "TestLimit", "docs/promises.md", "CHANGELOG.md")
+	requireListed(t, "TestLimit", "docs/promises.md", "docs/formats/old-data.md")
 }
 
 // requireListed compares the tests whose names begin with a prefix and those that some pages name.
