@@ -105,6 +105,6 @@ These seeds are still open. None has been changed or skipped. Run one with `go t
 
 | Test | Seeds | Finding | What is known |
 |---|---|---|---|
-| `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | By reading, the checker allows only for lost requests and releases, and not for lost closes or assignments. Not confirmed by a run |
+| `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | Fixed. The simulator told the checker of unasked entries only in worlds with shops, dates, choices or a changed roster. The two runs had lost 21 and 18 closes and assignments from below those positions. Told of them, the checker passes the same runs, and now also requires an excuse for each such loss. No second model has read that change |
 | `TestRandomCoversWithCreditOnArrival` | 2 | `spendable`: an account spent money that was not final, advised or cleared | Fixed. [The checker was wrong](bugs/checker-parts-advised-and-arrived.md): the debit spent both an arrived credit and a lost one that an advice had counted |
 | `TestRandomUpkeep` | 2 | Old keys never ended, after an outpost had retired | **Untraced.** Receipts changed how a leaver's keys end |

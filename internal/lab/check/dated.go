@@ -131,7 +131,7 @@ func (r *record) release() entry.Time {
 	return r.extras.Fields().Release
 }
 
-// Released records an entry that the life made by itself after some time: a release, an expiry or a forwarded payment. No client hears of one, but reads show its effects.
+// Released records an entry that the life made by itself after some time: a release, an expiry, a forwarded payment, an assignment or a day's close. No answer names one, but reads show its effects.
 func (l *Life) Released(id entry.ID, f *Fields, after int64) {
 	l.releases = append(l.releases, suspect{request: &request{Fields: *f}, by: l, id: id, batch: entry.Range{First: id.Number, Last: id.Number}, from: after, until: never})
 }

@@ -253,6 +253,31 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 	}
 }
 
+// The lost life showed two closes as final, beside its lost payment.
+func TestALostCloseExcusesOneFinalPositionAndNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		closes, madeLater int
+		grew              bool
+	}{
+		"both are lost": {2, 0, true}, "one is lost": {1, 0, false}, "one was made after the read": {1, 1, false},
+	} {
+		r := newLossRun(3)
+		read := &r.before.views[1]
+		read.Final += 2
+		for i := range c.closes + c.madeLater {
+			after := read.Called - 1
+			if i >= c.closes {
+				after = read.Returned
+			}
+			r.before.Released(firstID(entry.Number(5+i)), &Fields{Kind: entry.DayClose}, after)
+		}
+		r.Life(0).Showed(r.view(4, 2))
+		if r.judge(t); c.grew == slices.ContainsFunc(r.Findings(), func(f Finding) bool { return f.Rule == RuleGrowth }) {
+			t.Errorf("if %s, the findings are %v", name, r.Findings())
+		}
+	}
+}
+
 // The peer holds the first row of a batch of two.
 func TestARestoreMayNotKeepPartOfAnAtomicBatch(t *testing.T) {
 	for name, spoil := range map[string]func(*lossRun){

@@ -56,11 +56,11 @@ type scan struct {
 	before, at int64
 }
 
-// noteReleases tells the checker of the releases that a life has made, since it can't learn of those that are lost.
+// noteReleases tells the checker of the releases and other unasked entries that a life has made, since it can't learn of those that are lost.
 func (s *lossStorm) noteReleases(m *Machine, now *ledger.Summary) {
 	life := s.users.lives[m]
 	last := s.scanned[life]
-	if s.datedOneIn == 0 && !s.shopping && now.Credit.Choices == nil && !now.Roster.Changed() || now.Index <= last.index {
+	if s.datedOneIn == 0 && !s.shopping && s.banks == nil && now.Credit.Choices == nil && !now.Roster.Changed() || now.Index <= last.index {
 		return
 	}
 	n := last.count
