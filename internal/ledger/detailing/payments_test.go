@@ -65,7 +65,7 @@ func TestDetailsOutlastSnapshotsAndPowerCutsAtBothEnds(t *testing.T) {
 			Want(t, "the details", row.Details, *paid[row.Number])
 		}
 	}
-	found, err := mars.FindDetails(nil, 0, func(*entry.Details) bool { return true })
+	found, _, err := mars.FindDetails(nil, 0, func(*entry.Details) bool { return true })
 	Must(t, err)
 	Want(t, "the records that Mars keeps", len(found), 4050)
 }

@@ -59,7 +59,7 @@ func TestAParcelOfADroppedPaymentNeitherDescribesNorHidesTheNextWithItsNumber(t 
 		wantDetails(t, mars, Earth, dropped, entry.DetailsPending, nil)
 		mars.HearDetails(backup)
 		wantDetails(t, mars, Earth, dropped, entry.DetailsPresent, invoice("new"))
-		found, err := mars.FindDetails(nil, 0, func(d *entry.Details) bool { return *d == *invoice("dropped") })
+		found, _, err := mars.FindDetails(nil, 0, func(d *entry.Details) bool { return *d == *invoice("dropped") })
 		Must(t, err)
 		Want(t, "the payments with the dropped one's references", len(found), 0)
 	}

@@ -50,52 +50,78 @@ func (qs *Queries) ScanDetails(first, end int64, visit func(page int64, d *entry
 	return sum, nil
 }
 
-// FindDetails gives the held entries whose details pass match, with those details, in the order of the pages. It looks in the
-// listed pages. Unless rest is negative, it also looks in all pages from rest on, and among the details that have no full page yet.
-func (qs *Queries) FindDetails(pages []int64, rest int64, match func(*entry.Details) bool) (rows []Row, err error) {
+// FindDetails gives the held entries whose details pass match, with those details, the last in the log first. Unless rest is negative, it looks
+// among the details that have no full page yet, and in all pages from rest on. It then looks in the listed pages, which lie before those and fall,
+// until it has examinedRows matches. left is the listed pages that it has not come to.
+func (qs *Queries) FindDetails(pages []int64, rest int64, match func(*entry.Details) bool) (_ []Row, left []int64, err error) {
 	at := qs.current()
 	finder := at.details.Finder()
 	defer finder.Close()
 	var tails []detaillog.Page
-	var end int64
-	if pages = slices.Compact(slices.Sorted(slices.Values(pages))); rest >= 0 {
-		pages = slices.DeleteFunc(pages, func(n int64) bool { return n >= rest })
+	var matches []matched
+	end := rest
+	if rest >= 0 {
 		tails, end, err = finder.Tails()
 	}
 	search := func(n int64) {
 		var page *detaillog.Page
 		if page, err = finder.Page(n); err == nil {
-			rows, err = at.appendMatches(rows, page, match)
+			matches = at.appendMatches(matches, page, match)
 		}
 	}
-	for i := 0; i < len(pages) && err == nil; i++ {
-		search(pages[i])
+	for i := len(tails) - 1; i >= 0 && err == nil; i-- {
+		matches = at.appendMatches(matches, &tails[i], match)
 	}
-	for n := max(rest, 0); n < end && err == nil; n++ {
+	for n := end - 1; n >= rest && err == nil; n-- {
 		search(n)
 	}
-	for i := 0; i < len(tails) && err == nil; i++ {
-		rows, err = at.appendMatches(rows, &tails[i], match)
+	for ; len(pages) > 0 && len(matches) < examinedRows && err == nil; pages = pages[1:] {
+		search(pages[0])
 	}
-	return rows, cmp.Or(err, qs.markCleared(at, rows))
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err := at.rowsOf(matches)
+	return rows, pages, cmp.Or(err, qs.markCleared(at, rows))
 }
 
-func (m *moment) appendMatches(rows []Row, page *detaillog.Page, match func(*entry.Details) bool) ([]Row, error) {
-	for i := range page.Records {
-		r := &page.Records[i]
-		if !match(&r.Details) {
-			continue
+// matched is a record that a search wants, with the number of its entry.
+type matched struct {
+	source detaillog.Source
+	record detaillog.Record
+	number entry.Number
+}
+
+func (m *moment) appendMatches(matches []matched, page *detaillog.Page, match func(*entry.Details) bool) []matched {
+	for i := len(page.Records) - 1; i >= 0; i-- {
+		if r := &page.Records[i]; match(&r.Details) {
+			if n, named := m.details.Number(page.Source, r); named {
+				matches = append(matches, matched{page.Source, detaillog.Record{Key: r.Key, Check: r.Check, Details: detailing.Detach(r.Details)}, n})
+			}
 		}
-		n, named := m.details.Number(page.Source, r)
-		if !named {
-			continue
+	}
+	return matches
+}
+
+// rowsOf reads the entries side by side. They lie all over the history, so each may have a model to load as well as a block to decode.
+func (m *moment) rowsOf(matches []matched) (rows []Row, _ error) {
+	type result struct {
+		entry.Entry
+		held bool
+		err  error
+	}
+	results := make([]result, len(matches))
+	m.view.Parallel(len(matches), func(i int) {
+		r := &results[i]
+		r.Entry, r.held, r.err = m.view.Get(matches[i].source.Stream, matches[i].number)
+	})
+	for i, r := range results {
+		if r.err != nil {
+			return nil, r.err
 		}
-		e, held, err := m.view.Get(page.Stream, n)
-		if err != nil {
-			return rows, err
-		} else if held && detailing.Fits(page.Source, r, &e) {
-			row := m.row(page.Stream, n, e)
-			row.Details, row.DetailsState = detailing.Detach(r.Details), entry.DetailsPresent
+		if found := &matches[i]; r.held && detailing.Fits(found.source, &found.record, &r.Entry) {
+			row := m.row(found.source.Stream, found.number, r.Entry)
+			row.Details, row.DetailsState = found.record.Details, entry.DetailsPresent
 			rows = append(rows, row)
 		}
 	}

@@ -9,8 +9,6 @@ import (
 
 const (
 	referenceCursor = 'r'
-	// pagesAtOnce is how many pages of details a search reads before it counts its rows. A page has at most about a thousand.
-	pagesAtOnce = 4
 	// examinedRows ends a page of a search, since each match costs a block to decode, whether or not the reader may see it.
 	examinedRows = 250
 )
@@ -19,37 +17,26 @@ const (
 // It keeps those of a period of times that sees passes. An empty cursor asks for the first page.
 func (qs *Queries) FindReference(r finding.Reference, period Period, sees func(*Row) bool, cursor []byte) (Page, error) {
 	at := qs.current()
-	page, examined := Page{FinalPosition: at.tip.Position}, 0
-	last, _ := period.last()
-	take := func(pages []int64, rest int64) error {
-		rows, err := qs.FindDetails(pages, rest, r.In)
-		for _, row := range slices.Backward(rows) {
-			if !period.Since.follows(&row.Entry) && !last.precedes(&row.Entry) && sees(&row) {
-				page.Rows = append(page.Rows, row)
-			}
-		}
-		examined += len(rows)
-		return err
-	}
+	page := Page{FinalPosition: at.tip.Position}
 	below, err := qs.DetailsPages(), error(nil)
-	if len(cursor) == 0 {
-		err = take(nil, below)
-	} else {
-		below, err = resumeReference(at, cursor, below)
+	rest := below
+	if len(cursor) > 0 {
+		rest = -1
+		if below, err = resumeReference(at, cursor, below); err != nil {
+			return page, err
+		}
 	}
+	candidates, below := qs.References.Candidates(r, below)
+	rows, left, err := qs.FindDetails(candidates, rest, r.In)
 	if err != nil {
 		return page, err
 	}
-	candidates, below := qs.References.Candidates(r, below)
-	for some := range slices.Chunk(candidates, pagesAtOnce) {
-		if examined >= examinedRows {
-			below = some[0] + 1
-			break
-		}
-		slices.Reverse(some)
-		if err := take(some, -1); err != nil {
-			return page, err
-		}
+	last, _ := period.last()
+	page.Rows = slices.DeleteFunc(rows, func(row Row) bool {
+		return period.Since.follows(&row.Entry) || last.precedes(&row.Entry) || !sees(&row)
+	})
+	if len(left) > 0 {
+		below = left[0] + 1
 	}
 	if below > 0 {
 		page.Next = at.encodeCursor(referenceCursor, []entry.Number{entry.Number(below)})

@@ -142,15 +142,10 @@ func (q *search) decodeMore(first *streamSearch) {
 		jobs = append(jobs, job{streamSearch: st, k: st.blocks.take()})
 	}
 	q.width = max(q.width, len(jobs))
-	decode := func(i int) {
+	q.view.Parallel(len(jobs), func(i int) {
 		j := &jobs[i]
 		j.mentions, j.failure = j.state.mentions(j.k, q.account, j.within.First)
-	}
-	if c := q.view.caller; c != nil {
-		c.Parallel(first.store.parallel, len(jobs), decode)
-	} else {
-		first.store.parallel(len(jobs), decode)
-	}
+	})
 	for i, j := range jobs {
 		if slices.ContainsFunc(jobs[:i], func(earlier job) bool { return earlier.streamSearch == j.streamSearch && earlier.failure != nil }) {
 			continue

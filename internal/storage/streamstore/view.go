@@ -31,6 +31,15 @@ type Caller interface {
 // For gives the same view, whose searches for an account's entries work for c.
 func (v *View) For(c Caller) *View { return &View{v.streams, c} }
 
+// Parallel does n reads, side by side if threads are free, and lets the view's caller see that work.
+func (v *View) Parallel(n int, read func(i int)) {
+	if run := v.streams[0].store.parallel; v.caller != nil {
+		v.caller.Parallel(run, n, read)
+	} else {
+		run(n, read)
+	}
+}
+
 // View gives the streams as they are now.
 func (s *Store) View() *View {
 	s.replacing.Lock()
