@@ -27,6 +27,8 @@ const (
 	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
 	// a disk that is nearly full they shrink to minKeptBytes, which still holds a weave.
 	maxKeptBytes, minKeptBytes = 4 << 30, 128 << 20
+	// While whole groups of entries wait, a large group of parcels is taken in only once in yieldFloods. That is about their share of the link.
+	yieldFloods = 5
 )
 
 // keeper is this replica's end of all groups. It keeps their shards on a loop of its own, and hands
@@ -52,6 +54,8 @@ type keeper struct {
 	sheaves thresher
 	spare   arrivals
 	heldAt  time.Duration // when a group was last found to be committed
+	// parcelsDue is when a large group of parcels may next go before waiting entries.
+	parcelsDue time.Duration
 }
 
 // keeperView is what the control loop last showed the keeper.
@@ -220,6 +224,10 @@ func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool
 	return now-g.Touched > k.timing.commitTimeout && (passed || now-k.heldAt > k.timing.commitTimeout)
 }
 
+// yields reports whether a group has so many details for this ledger that entries should go first. Finality waits for
+// those, and a ledger that is behind its link would otherwise give most of its time to details (journal/references.md).
+func (k *keeper) yields(g *kept.Group) bool { return g.Parcels && g.To == k.Home && g.Shards > minRun }
+
 // handOn rebuilds one group. Woven groups finish at about the same time, and the store must park any
 // that comes early. So each of several blocks waits a little for earlier ones of its stream that are still arriving.
 // A small group behind large ones probably has live entries, and goes first.
@@ -236,6 +244,9 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 			first[g.Track] = g
 		}
 	}
+	if now < k.parcelsDue && slices.ContainsFunc(ready, func(g *kept.Group) bool { return !g.Parcels }) {
+		ready = slices.DeleteFunc(ready, k.yields)
+	}
 	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
 		return g.Blocks() <= freshBlocks && first[g.Track].Blocks() > freshBlocks && k.inbox.hasRoom(g.Cell)
 	})
@@ -248,6 +259,9 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 		return
 	}
 	g := ready[i]
+	if k.yields(g) {
+		k.parcelsDue = now + yieldFloods*k.timing.flood
+	}
 	data, err := k.store.Rebuild(g)
 	if err != nil {
 		k.warn("a group's kept shards were damaged, so more must be sent", "stream", k.net().Name(g.Stream), "first", g.Entries().First)

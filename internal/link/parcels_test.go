@@ -300,3 +300,23 @@ func TestARelayDropsTheParcelsOfARetiredOutpost(t *testing.T) {
 		t.Errorf("the relay still has %d files, with %v", relay.carriedFiles(), relay.leader.carrier.carrying().held)
 	}
 }
+
+// A destination that is slower than its link finds both kinds of group waiting.
+func TestADestinationThatIsBehindTakesEntriesInBeforeParcels(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(nearLight, 2_000_000), 1, 1, Options{GroupBlocks: 8, InboxBytes: 1 << 20})
+	w.detailBytes, w.rate = bankDetails, 0
+	w.run(3 * nearLight)
+	far := w.outposts[earth2]
+	far.stalled = true
+	w.grow(earth1, 2e6)
+	w.run(5 * nearLight)
+	w.grow(earth1, 2e6)
+	w.run(5 * nearLight)
+	far.stalled = false
+	w.until(time.Hour, far.caughtUpWith(w.outposts[earth1]))
+	early := far.parcelBytes
+	if w.until(time.Hour, w.detailed(earth2)); early > far.parcelBytes/4 {
+		t.Errorf("%d of %d bytes of details were taken in before the last entries", early, far.parcelBytes)
+	}
+}

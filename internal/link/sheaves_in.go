@@ -18,7 +18,7 @@ import (
 const (
 	// Sheaves take at most maxSheafBytes of a receiver's disk, which holds the largest with all its parity.
 	maxSheafBytes = 6 << 30
-	// A decoded sheaf gives no more groups while sheafLead whole ones wait, so that those take little more of the disk.
+	// A decoded sheaf gives no more groups while sheafLead whole ones of entries wait, so that those take little more of the disk.
 	sheafLead = 4
 	// A pile whose list of members has not come by listPatience after its last shard is given up. That outlasts the outages
 	// of a link with a rhythm, which gets a few hundred shards through at the edges of each.
@@ -111,7 +111,7 @@ func (t *thresher) work(groups *kept.Store, view *keeperView, now time.Duration)
 	}
 	waiting := 0
 	for _, g := range groups.Groups {
-		if g.Lacks == 0 && g.Handed == 0 {
+		if g.Lacks == 0 && g.Handed == 0 && !g.Parcels {
 			waiting++
 		}
 	}
