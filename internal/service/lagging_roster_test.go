@@ -98,6 +98,14 @@ func TestARecoveringOutpostDeniesNoOutpost(t *testing.T) {
 	wantReason(t, err, api.ReasonHalted)
 }
 
+// Its copy may lack records, and has a lower final position than the outpost has shown.
+func TestARecoveringOutpostGivesNoAuditTrail(t *testing.T) {
+	node, c := startLaggard(t)
+	node.recovering.Store(true)
+	_, err := c.GetAuditTrail(rig.Context(t), &api.AuditTrailRequest{})
+	wantReason(t, err, api.ReasonHalted)
+}
+
 func TestABatchOfMistypedOutpostsCostsOneRead(t *testing.T) {
 	node, c := startLaggard(t)
 	rows := slices.Repeat([]*api.Payment{{Key: "k", From: "earth-1:1", To: "nowhere:1", AmountMinor: 5}}, 100)

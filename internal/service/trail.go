@@ -59,7 +59,7 @@ func (s *trailCalls) GetAuditTrail(ctx context.Context, in *api.AuditTrailReques
 		}
 		return out, nil
 	}
-	return inspect(ctx, s.reading, func(l *ledger.Ledger) (*api.AuditTrail, error) {
+	return read(ctx, s.reading, func(l *ledger.Ledger) (*api.AuditTrail, error) {
 		return gated(ctx, func(*ledger.Queries) (*api.AuditTrail, error) { return page(l) })(l)
 	})
 }
