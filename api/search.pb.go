@@ -276,8 +276,10 @@ type FoundReferences struct {
 	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// The outposts from which details are still on their way. The search can't find those payments yet.
 	DetailsAwaited []string `protobuf:"bytes,4,rep,name=details_awaited,json=detailsAwaited,proto3" json:"details_awaited,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The outposts from which details may be lost, since they were restored or have retired. The search can never find those payments.
+	DetailsLost   []string `protobuf:"bytes,5,rep,name=details_lost,json=detailsLost,proto3" json:"details_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FoundReferences) Reset() {
@@ -334,6 +336,13 @@ func (x *FoundReferences) GetFinalPosition() uint64 {
 func (x *FoundReferences) GetDetailsAwaited() []string {
 	if x != nil {
 		return x.DetailsAwaited
+	}
+	return nil
+}
+
+func (x *FoundReferences) GetDetailsLost() []string {
+	if x != nil {
+		return x.DetailsLost
 	}
 	return nil
 }
@@ -426,12 +435,13 @@ const file_meridian_v1_search_proto_rawDesc = "" +
 	"\x04page\x18\x06 \x01(\tR\x04page\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\a \x01(\bR\n" +
-	"unreleased\"\xac\x01\n" +
+	"unreleased\"\xcf\x01\n" +
 	"\x0fFoundReferences\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x12'\n" +
-	"\x0fdetails_awaited\x18\x04 \x03(\tR\x0edetailsAwaitedB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x0fdetails_awaited\x18\x04 \x03(\tR\x0edetailsAwaited\x12!\n" +
+	"\fdetails_lost\x18\x05 \x03(\tR\vdetailsLostB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_search_proto_rawDescOnce sync.Once

@@ -331,6 +331,15 @@ func (m *FoundReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DetailsLost) > 0 {
+		for iNdEx := len(m.DetailsLost) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DetailsLost[iNdEx])
+			copy(dAtA[i:], m.DetailsLost[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DetailsLost[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.DetailsAwaited) > 0 {
 		for iNdEx := len(m.DetailsAwaited) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DetailsAwaited[iNdEx])
@@ -497,6 +506,12 @@ func (m *FoundReferences) SizeVT() (n int) {
 	}
 	if len(m.DetailsAwaited) > 0 {
 		for _, s := range m.DetailsAwaited {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DetailsLost) > 0 {
+		for _, s := range m.DetailsLost {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1458,6 +1473,42 @@ func (m *FoundReferences) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.DetailsAwaited = append(m.DetailsAwaited, stringValue)
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetailsLost", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DetailsLost = append(m.DetailsLost, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

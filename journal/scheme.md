@@ -74,10 +74,22 @@ Another model, which wrote none of this, read it and tried it on real processes.
 These held: a leader killed during a pacs.008 of 30,000 and during a pacs.004 of 60, a restore from peers that lost keys and one answer, restores from the vault and from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
 
 200 accounts put 4,000 requests before one holder. A limit for each bank or outpost would bound that, but would let ten accounts shut out the holder's real landlord, so it stays by pair. Only staff and banks open accounts.
-A search can't see a credit whose details a restore has lost, so a later credit with the same reference is its only match. A return should give a UETR, an id or the accounts.
 An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked.
 
 `Checker.FreezesUnrecorded` is sound. It waives only the match of a freeze with an answer, in worlds that had no freezes before, and the replay still enforces each freeze.
 The simulator's client had been let off `account_closed` for freezes in every world, and now is only in those with returns.
 
 Not tried on real processes: a reopened account, a join or a retirement.
+
+## Credits that no search can find
+
+A search can't see a credit whose details are lost or pending, so another credit with the same reference was its only match, and was returned. `scheme_restore.txtar` showed that on real processes. A model made this fix.
+
+| Option | Outcome |
+|---|---|
+| No return by reference after any restore | Safe, and ends the feature for good |
+| List the credits with lost details in the ledger | Exact. But nothing records which entries a restore had no keys for, so it needs a scan of every stream up to its cut, or new state. Not built |
+| **A search names the outposts whose details may be lost. The return must then name its payee, whose statement must have no fitting credit without details** | Chosen. It reads at most 100,000 entries of an account, once for a message, and refuses beyond that |
+
+Pending details hold up only returns from their own payee. Under live traffic some are nearly always pending, and a credit that is still on a link can't be allowed for in any case.
+The statement is read before the search that decides, since details that arrive between the two would otherwise be in neither.

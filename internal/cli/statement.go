@@ -83,9 +83,10 @@ type statementSummary struct {
 	Unlisted string `json:"advised_unlisted_minor,omitempty"`
 	// UnreleasedLeftOut counts the dated credits that only --unreleased lists.
 	UnreleasedLeftOut uint32 `json:"unreleased_left_out,omitempty"`
-	// DetailsPending counts the listed entries whose details are on their way. DetailsAwaited names the outposts whose details a search may lack.
+	// DetailsPending counts the listed entries whose details are on their way. DetailsAwaited and DetailsLost name the outposts whose details a search may lack.
 	DetailsPending uint32   `json:"details_pending,omitempty"`
 	DetailsAwaited []string `json:"details_awaited,omitempty"`
+	DetailsLost    []string `json:"details_lost,omitempty"`
 }
 
 func (c *statementCommand) checkFlags() error {
@@ -242,13 +243,15 @@ func (s *statementSummary) ahead() string {
 	return fmt.Sprintf("%s from other outposts has cleared ahead, and some of its entries may be still to arrive.\n", words.Sum(s.Advised))
 }
 
-// detailsCaveat says which details are still on their way, or is "".
+// detailsCaveat says which details are missing, or is "".
 func (s *statementSummary) detailsCaveat() string {
 	switch {
 	case s.DetailsPending > 0:
 		return fmt.Sprintf("Entries whose details are still on their way: %d. Ask again later for those.\n", s.DetailsPending)
 	case s.DetailsAwaited != nil:
 		return fmt.Sprintf("This may be incomplete: details are still on their way from %s.\n", strings.Join(s.DetailsAwaited, ", "))
+	case s.DetailsLost != nil:
+		return fmt.Sprintf("This may be incomplete: some details from %s may be lost.\n", strings.Join(s.DetailsLost, ", "))
 	}
 	return ""
 }

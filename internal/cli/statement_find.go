@@ -32,7 +32,7 @@ func (c *statementCommand) find(ctx context.Context, _ *Env, outpost *client.Cli
 			return err
 		}
 		if request.Page == "" {
-			summary.DetailsAwaited = page.DetailsAwaited
+			summary.DetailsAwaited, summary.DetailsLost = page.DetailsAwaited, page.DetailsLost
 		}
 		if err := out.write(page.Entries); err != nil {
 			return err

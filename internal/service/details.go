@@ -81,6 +81,13 @@ func (s *local) detailsAwaited(l *ledger.Queries) (names []string) {
 	return names
 }
 
+func (s *local) detailsLost(l *ledger.Queries) (names []string) {
+	for stream := range l.Summary().Details.Lossy().All() {
+		names = append(names, s.net().Name(stream))
+	}
+	return names
+}
+
 func (s *local) incomingDetails(summary *ledger.Summary) (all []*api.IncomingDetails) {
 	awaited, through := summary.Details.Awaited(), map[entry.Outpost]entry.Number{}
 	for _, held := range summary.Details.Parcels() {
@@ -130,7 +137,7 @@ func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceReques
 	if err = cmp.Or(err, at.labelled()); err != nil {
 		return nil, err
 	}
-	var awaited []string
+	var awaited, lost []string
 	page, err := scan(ctx, s.reading, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if !in.AllAccounts {
 			_, err = l.Balance(asked.account)
@@ -138,7 +145,7 @@ func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceReques
 		if err = cmp.Or(err, l.CheckPeriod(at.period)); err != nil {
 			return none, err
 		}
-		awaited = s.detailsAwaited(l) // first, so that what arrives meanwhile is found or still counted
+		awaited, lost = s.detailsAwaited(l), s.detailsLost(l) // first, so that what arrives meanwhile is found or still counted
 		page, err := l.FindReference(reference, at.period, func(row *ledger.Row) bool { return sees(l, row) }, at.place)
 		s.dateCredits(l, page.Rows)
 		return page, err
@@ -147,6 +154,7 @@ func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceReques
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.FoundReferences{
-		Entries: s.entries(page.Rows), NextPage: cursor{label: at.label, place: page.Next}.encode(), FinalPosition: uint64(page.FinalPosition), DetailsAwaited: awaited,
+		Entries: s.entries(page.Rows), NextPage: cursor{label: at.label, place: page.Next}.encode(), FinalPosition: uint64(page.FinalPosition),
+		DetailsAwaited: awaited, DetailsLost: lost,
 	}, nil
 }

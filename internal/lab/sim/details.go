@@ -89,6 +89,7 @@ func (w *World) sawDetails(l *ledger.Ledger, rows []ledger.Row, atRest bool) {
 	for i := range rows {
 		if row := &rows[i]; !row.To.None() {
 			w.details.Saw(row.ID(), check.DetailsShown{At: l.Home, Life: life, Payee: row.To.Home(), State: row.DetailsState, Details: row.Details, AtRest: atRest})
+			w.Require(row.DetailsState != entry.DetailsLost || row.To.Home() != l.Home || l.Summary().Details.Lossy().Has(row.ID().Stream), "the details of %v are lost, and a search would not say so", row.ID())
 		}
 	}
 }

@@ -15,6 +15,7 @@ type View struct {
 	moment  Moment
 	held    []parcel.Held
 	awaited []entry.Number
+	lossy   entry.Outposts
 }
 
 // Standing is what a View needs of the rest of the ledger.
@@ -33,6 +34,9 @@ func (s *State) Publish(at Standing) *View {
 	for i, count := range at.Counts {
 		other := entry.Outpost(i)
 		s.sent[other], s.awaited[other] = min(s.sent[other], at.Counts[at.Home]), min(s.awaited[other], count)
+		if s.mayHaveLost(&v.moment, other) {
+			v.lossy |= 1 << other
+		}
 		if other == at.Home {
 			continue
 		}
@@ -58,6 +62,15 @@ func (s *State) uncovered(m *Moment, stream entry.Outpost) entry.Number {
 		return 0
 	}
 	return s.awaited[stream] - m.Settled(stream).CountIn(entry.Range{First: 1, Last: s.awaited[stream]})
+}
+
+// mayHaveLost is true of each stream that has an entry whose details are lost here, and of some others: nothing records what a restore had no key for.
+func (s *State) mayHaveLost(m *Moment, stream entry.Outpost) bool {
+	last := s.awaited[stream]
+	if stream != m.Home && last == 0 {
+		return false
+	}
+	return lastCut(m.Closings, stream) > 0 || stream != m.Home && m.Retired.Has(stream) && m.committed(stream).CountIn(entry.Range{First: 1, Last: last}) < last
 }
 
 // Delivered reports whether a leaver may end its stream: it has all its own incoming details, and each destination has reported
@@ -91,6 +104,14 @@ func (v *View) Awaited() []entry.Number {
 		return nil
 	}
 	return v.awaited
+}
+
+// Lossy gives the streams whose details for this outpost may be lost. v may be nil.
+func (v *View) Lossy() entry.Outposts {
+	if v == nil {
+		return 0
+	}
+	return v.lossy
 }
 
 // Parcel implements parcel.Ledger. Its body has a record for each entry, whose key counts from 1 at first.

@@ -25,6 +25,7 @@ type Calls interface {
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
+	GetStatement(context.Context, *api.GetStatementRequest) (*api.Statement, error)
 	FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 }
@@ -126,6 +127,9 @@ type Outpost struct {
 	// Explain gives the reason and the words of a failed call.
 	Explain        func(error) (reason, message string)
 	AllowDuplicate bool
+
+	// unseen is by account, for the message that is being settled.
+	unseen map[string]unseen
 }
 
 // earliestZone is how long before UTC a date begins somewhere.
@@ -147,7 +151,7 @@ func (o *Outpost) Settle(ctx context.Context, m *Message) (*iso20022.Report, err
 	report := &iso20022.Report{Of: m.Header, Created: o.Now}
 	settle, atOnce := o.pay, api.MaxBatch
 	if m.Returns() {
-		settle, atOnce = o.giveBack, 1
+		settle, atOnce, o.unseen = o.giveBack, 1, map[string]unseen{}
 	}
 	for some := range slices.Chunk(m.Transactions, atOnce) {
 		answers, err := settle(ctx, some)

@@ -17,9 +17,12 @@ import (
 const (
 	// ReasonAmbiguous means that several payments have the references that a return gives.
 	ReasonAmbiguous = "ambiguous"
-	// ReasonMatchInDoubt means that the references name no one payment here, but may yet, or may have when the return was first sent.
+	// ReasonMatchInDoubt means that the references may name a payment that no search can find, since its details are awaited or lost.
 	ReasonMatchInDoubt = "match_in_doubt"
 )
+
+// advice ends the refusal of a return whose references name no one payment.
+const advice = "give the payment's id as OrgnlClrSysRef"
 
 // ownFaults are the errors of a call that concern one return, and not the rest of its message.
 var ownFaults = []string{
@@ -66,23 +69,24 @@ func (o *Outpost) returnByID(ctx context.Context, t *iso20022.Transaction) (*api
 }
 
 func (o *Outpost) returnByReference(ctx context.Context, t *iso20022.Transaction) (*api.Answer, error) {
-	found, awaited, err := o.search(ctx, t)
+	found, blind, err := o.search(ctx, t)
 	if err != nil {
 		return nil, err
 	}
 	replay, keysLost, err := o.madeBefore(ctx, t, found...)
-	const advice = "give the payment's id as OrgnlClrSysRef"
 	switch {
 	case replay != nil || err != nil:
 		return replay, err
 	case len(found) == 1:
-		return o.send(ctx, t, found[0].Id, returnKey(t, traitsOf(found[0])))
+		return o.returnSole(ctx, t, found[0], blind)
 	case keysLost:
 		return invalid(ReasonMatchInDoubt, "%d payments have those references, and a restore has lost keys and references, so the return may have been made; %s", len(found), advice), nil
 	case len(found) > 1:
 		return invalid(ReasonAmbiguous, "%s and %s both have those references; %s", found[0].Id, found[1].Id, advice), nil
-	case len(awaited) > 0:
-		return invalid(ReasonMatchInDoubt, "no payment has those references, but some have yet to arrive from %s; send it again then, or %s", strings.Join(awaited, ", "), advice), nil
+	case len(blind.awaited) > 0:
+		return invalid(ReasonMatchInDoubt, "no payment has those references, but some have yet to arrive from %s; send it again then, or %s", strings.Join(blind.awaited, ", "), advice), nil
+	case len(blind.lost) > 0:
+		return invalid(ReasonMatchInDoubt, "no payment has those references, but some from %s may be lost; %s", strings.Join(blind.lost, ", "), advice), nil
 	}
 	return invalid(api.ReasonNotFound, "no payment to this token's accounts has those references, amount and accounts"), nil
 }
@@ -142,24 +146,25 @@ func (o *Outpost) madeBefore(ctx context.Context, t *iso20022.Transaction, payme
 // mostFound keeps the keys of a search's results within one look-up.
 const mostFound = 200
 
-// search lists the credits that a return may be of, and the outposts whose references are still on their way.
-func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []*api.Entry, awaited []string, _ error) {
+// search lists the credits that a return may be of, and the outposts from which it may be of others.
+func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []*api.Entry, blind blindSpots, _ error) {
 	search := &api.FindReferenceRequest{AllAccounts: true, Text: cmp.Or(t.UETR, t.ForPayee())}
 	for more := true; more && len(found) < mostFound; more = search.Page != "" {
 		page, err := o.FindReference(ctx, search)
 		if err != nil {
-			return nil, nil, err
+			return nil, blind, err
 		}
 		for _, e := range page.Entries {
 			if isCredit(e, o.Name) && fits(t, e) && len(found) < mostFound {
 				found = append(found, e)
 			}
 		}
-		if search.Page = page.NextPage; awaited == nil {
-			awaited = page.DetailsAwaited
+		if search.Page == "" {
+			blind = blindSpots{page.DetailsAwaited, page.DetailsLost}.from(t.From)
 		}
+		search.Page = page.NextPage
 	}
-	return found, awaited, nil
+	return found, blind, nil
 }
 
 // isCredit reports whether an entry is a payment that can be returned at an outpost.

@@ -15,10 +15,15 @@ import (
 // credited is an outpost that has some credits, and keeps their returns under their keys as the ledger does.
 type credited struct {
 	Calls
-	credits []*api.Entry
-	awaited []string
-	returns map[string]*api.Entry
-	named   map[string]string
+	credits       []*api.Entry
+	awaited, lost []string
+	// unseen are in the payee's statement, which has no end if endless, and in no search.
+	unseen  []*api.Entry
+	endless bool
+	// arriving get their details just before the first statement.
+	arriving []*api.Entry
+	returns  map[string]*api.Entry
+	named    map[string]string
 }
 
 func newCredited(ids ...string) *credited {
@@ -32,7 +37,16 @@ func newCredited(ids ...string) *credited {
 }
 
 func (c *credited) FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error) {
-	return &api.FoundReferences{Entries: c.credits, DetailsAwaited: c.awaited}, nil
+	return &api.FoundReferences{Entries: c.credits, DetailsAwaited: c.awaited, DetailsLost: c.lost}, nil
+}
+
+func (c *credited) GetStatement(_ context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
+	if c.credits, c.arriving = append(c.credits, c.arriving...), nil; c.endless {
+		return &api.Statement{Entries: slices.Repeat(c.credits[:1], int(in.Limit)), NextPage: "more"}, nil
+	} else if in.Page == "" {
+		return &api.Statement{Entries: c.credits, NextPage: "last"}, nil
+	}
+	return &api.Statement{Entries: c.unseen}, nil
 }
 
 func (c *credited) GetPayment(_ context.Context, in *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
@@ -120,6 +134,50 @@ func TestAReturnWaitsForReferencesThatAreOnTheirWay(t *testing.T) {
 	c.want(t, "RJCT not_found")
 	c.awaited = []string{"earth"}
 	c.want(t, "PDNG match_in_doubt")
+	c.awaited, c.lost = nil, c.awaited
+	c.want(t, "PDNG match_in_doubt")
+}
+
+func TestAReturnIsNotMadeOfACreditThatMayHaveAnUnseenTwin(t *testing.T) {
+	account := func(side, id string) string {
+		return "<" + side + "><Id><Othr><Id>" + id + "</Id></Othr></Id></" + side + ">"
+	}
+	giving := func(accounts string) []string {
+		return []string{"</TxInf>", "<OrgnlTxRef>" + accounts + "</OrgnlTxRef></TxInf>"}
+	}
+	payee, payer := account("CdtrAcct", "mars:2"), account("DbtrAcct", "mars:1")
+	twin := func(details string) []*api.Entry {
+		return []*api.Entry{{Id: "earth-3", Kind: "payment", From: "earth:1", To: "mars:2", AmountMinor: 90_00, Details: details}}
+	}
+	const made, doubted = "ACSC mars-100", "PDNG match_in_doubt"
+	earth := []string{"earth"}
+	for name, c := range map[string]struct {
+		credited
+		edits []string
+		want  string
+	}{
+		"a twin's details are lost":         {credited{lost: earth, unseen: twin(api.DetailsLost)}, giving(payee), doubted},
+		"they are on their way":             {credited{awaited: earth, unseen: twin(api.DetailsPending)}, nil, doubted},
+		"it may have paid another account":  {credited{lost: earth}, nil, doubted},
+		"the payee has too many entries":    {credited{lost: earth, endless: true}, giving(payee), doubted},
+		"the payee has no such credit":      {credited{lost: earth, unseen: twin("")}, giving(payee), made},
+		"others' details are on their way":  {credited{awaited: earth}, nil, made},
+		"the payer's outpost has lost none": {credited{lost: earth, unseen: twin(api.DetailsLost)}, giving(payer), made},
+		"the return names another payer":    {credited{lost: []string{"earth", "mars"}, unseen: twin(api.DetailsLost)}, giving(payer + payee), made},
+		"the return gives the payment's id": {credited{lost: earth, unseen: twin(api.DetailsLost)}, naming("mars-7"), made},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outpost := newCredited("mars-7")
+			outpost.awaited, outpost.lost, outpost.unseen, outpost.endless = c.awaited, c.lost, c.unseen, c.endless
+			outpost.want(t, c.want, c.edits...)
+		})
+	}
+}
+
+func TestAReturnSeesATwinWhoseDetailsArriveMeanwhile(t *testing.T) {
+	c := newCredited("mars-7")
+	c.awaited, c.arriving = []string{"earth"}, newCredited("earth-3").credits
+	c.want(t, "RJCT ambiguous")
 }
 
 // failing pays one batch, and refuses the next.

@@ -718,6 +718,8 @@ class FoundReferences:
     final_position: int = 0
     details_awaited: list[str] = field(default_factory=list)
     """The outposts from which details are still on their way. The search can't find those payments yet."""
+    details_lost: list[str] = field(default_factory=list)
+    """The outposts from which details may be lost, since they were restored or have retired. The search can never find those payments."""
 
 
 @dataclass(kw_only=True, slots=True)
