@@ -108,3 +108,10 @@ These seeds are still open. None has been changed or skipped. Run one with `go t
 | `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | Fixed. The simulator told the checker of unasked entries only in worlds with shops, dates, choices or a changed roster. The two runs had lost 21 and 18 closes and assignments from below those positions. Told of them, the checker passes the same runs, and now also requires an excuse for each such loss. No second model has read that change |
 | `TestRandomCoversWithCreditOnArrival` | 2 | `spendable`: an account spent money that was not final, advised or cleared | Fixed. [The checker was wrong](bugs/checker-parts-advised-and-arrived.md): the debit spent both an arrived credit and a lost one that an advice had counted |
 | `TestRandomUpkeep` | 2 | Old keys never ended, after an outpost had retired | **Untraced.** Receipts changed how a leaver's keys end |
+
+Fresh seeds on 6cf6dc3d, from 27011000, found two more faults in the tests. A model traced both.
+
+| Test | Finding | Cause | Change |
+|---|---|---|---|
+| `TestFailingVaults/27011146` | An outpost never served again | The storm deleted its vault's only log object, when the only snapshot was the genesis, and then restarted every replica. Such a vault says nothing of the disks, so the outpost [waits for a vouch](../docs/vault.md#old-disks), and its alarm asked for one | The storm's operator gives that vouch. It does so only if damage deleted a log object, no later snapshot exists and the alarm asks. The same run then keeps every promise |
+| `TestRandomRestoresWithColdFiles/27011000` | A "healthy" vault was refused | The test kept 8 KiB of log for the vault, where production keeps 256 MiB. Its vaults therefore had gaps every second or so, and an outpost was lost 0.15 s after one. The restore named the gap, as it should | It keeps 4 MiB, as `TestRandomRestoresFromVaults` always has, and requires all that it did. That changes its runs |

@@ -525,7 +525,7 @@ func TestRandomRestoresWithColdFiles(t *testing.T) {
 			return
 		}
 		v.Shops = v.Seed%2 == 0
-		s, stop := beginLosses(t, v, (*World).AddVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
+		s, stop := beginLosses(t, v, (*World).addHealthyVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
 		s.vaultsAlone = true
 		for range 20 {
 			s.Submit(s.Bulk(s.anyOutpost(), 1000))

@@ -26,14 +26,20 @@ func eachTenthSeed(t *testing.T, run func(*testing.T, Variant)) {
 	})
 }
 
+// addHealthyVaults has replicas keep more log than they write between two shipments, as they do in production.
+// Otherwise a vault's log has gaps until the next snapshot, and a restore is right to refuse it.
+func (w *World) addHealthyVaults() {
+	w.AddVaults()
+	w.Options.Group.RetainBytes = 4 << 20
+}
+
 // TestRandomRestoresFromVaults destroys whole outposts under load, in and out of blackouts, and restores them
 // from healthy vaults alone. Every answer that is a second old must stand: its id, its key or its refusal.
 func TestRandomRestoresFromVaults(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
-		// A healthy vault needs its replicas to keep more log than they write between two shipments, as they do in production.
-		s, stop := beginLosses(t, v, (*World).AddVaults, func(w *World) { w.Options.Group.RetainBytes = 4 << 20 })
+		s, stop := beginLosses(t, v, (*World).addHealthyVaults)
 		s.vaultsAlone = true
 		var sample func()
 		sample = func() {

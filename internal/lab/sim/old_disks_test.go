@@ -204,13 +204,6 @@ func (w *World) vouchFor(m *Machine) error { return w.vouch(m, false) }
 
 func (w *World) vouchWithoutVault(m *Machine) error { return w.vouch(m, true) }
 
-func (w *World) vouch(m *Machine, discardVault bool) (err error) {
-	answered := false
-	m.Receive(0, func(r *replica.Replica) { r.VouchAsync(discardVault, func(e error) { err, answered = e, true }) })
-	w.Await(5*time.Second, "an answer to the vouch", func() bool { return answered })
-	return err
-}
-
 // startFarWithoutVault starts Far with its vault out of reach, on an operator's word.
 func (w *World) startFarWithoutVault() {
 	w.SpoilVault(Far, VaultUnreachable)

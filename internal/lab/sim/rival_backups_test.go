@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -104,10 +103,6 @@ func (w *World) passedOffAsCommitted(lastDisk *vfs.MemFS) *vfs.MemFS {
 func (w *World) restoreAgain(home entry.Outpost, backup *vfs.MemFS) {
 	w.destroy(home)
 	w.restore(home, backup, ledger.Restore{})
-}
-
-func (m *Machine) alarmSays(text string) bool {
-	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool { return strings.Contains(a.Detail, text) })
 }
 
 // requireStopped requires that a restore comes to a halt, and stays there, with an alarm that has some text.

@@ -119,6 +119,7 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 		s.strike(m, pick(sim, s.processFaults, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions, s.repairs, s.repairs)(m))
 	}
 	stop()
+	s.giveUpEmptiedVaults()
 	if s.beforeFinish != nil {
 		w.Heal()
 		s.beforeFinish()

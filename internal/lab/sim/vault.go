@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -47,6 +48,8 @@ type Vault struct {
 	// promised has, by lineage, the last index that a replica has said the vault to have. harmed says that a test has damaged it.
 	promised map[uint64]uint64
 	harmed   bool
+	// lostLog says that the damage has deleted a log object.
+	lostLog bool
 	// onPut, if set, is called when a replica has stored an object.
 	onPut func(name string)
 }
@@ -216,5 +219,15 @@ func (v *Vault) Damage(name string, random *rand.Rand) {
 		_ = v.Put(name, data)
 	} else {
 		_ = v.Delete(name)
+		v.lostLog = v.lostLog || strings.Contains(name, "/log/")
 	}
+}
+
+// mayLookEmptied reports whether damage has deleted some of the log, and no snapshot shows that the log ever went on.
+func (v *Vault) mayLookEmptied() bool {
+	return v.lostLog && !slices.ContainsFunc(v.Objects("snapshots"), func(name string) bool {
+		var lineage, upload, index uint64
+		_, err := fmt.Sscanf(path.Base(name), "%x-%x-%x", &lineage, &upload, &index)
+		return err != nil || index > 0
+	})
 }

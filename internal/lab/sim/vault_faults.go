@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica"
 )
 
 // dieInVault calls die in one of the machine's next few operations on its vault, of those that pick chooses.
@@ -20,6 +23,32 @@ func (m *Machine) dieInVault(left int, pick func(errorfs.Op) bool, die func()) {
 		die()
 		return errorfs.ErrInjected
 	}
+}
+
+// giveUpEmptiedVaults is the operator's part once damage has left a vault with nothing to say of the disks.
+// After a cold start its outpost waits until the operator vouches without it.
+func (s *Storm) giveUpEmptiedVaults() {
+	for home, v := range s.Vaults {
+		if !v.mayLookEmptied() {
+			continue
+		}
+		s.Heal()
+		s.Await(time.Minute, "an outpost to pass its vault, or to ask for a vouch", func() bool {
+			m := s.Leader(entry.Outpost(home))
+			if m != nil && m.Replica.CheckDisks() != nil && v.mayLookEmptied() && m.alarmSays("has been emptied") {
+				s.strike(m, []Fault{{"vouch without the vault", func() { s.Must(s.vouch(m, true)) }}})
+			}
+			return m != nil && m.Replica.CheckDisks() == nil
+		})
+	}
+}
+
+// vouch gives an operator's word for a replica's disk.
+func (w *World) vouch(m *Machine, discardVault bool) (err error) {
+	answered := false
+	m.Receive(0, func(r *replica.Replica) { r.VouchAsync(discardVault, func(e error) { err, answered = e, true }) })
+	w.Await(5*time.Second, "an answer to the vouch", func() bool { return answered })
+	return err
 }
 
 // VaultFaults lists what can befall m's vault.

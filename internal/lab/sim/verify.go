@@ -24,6 +24,10 @@ func (m *Machine) Alarmed(kind status.AlarmKind) bool {
 	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool { return a.Kind == kind })
 }
 
+func (m *Machine) alarmSays(text string) bool {
+	return slices.ContainsFunc(m.Own().Alarms, func(a status.Alarm) bool { return strings.Contains(a.Detail, text) })
+}
+
 func (m *Machine) votes() bool {
 	if m.process == nil {
 		return false
