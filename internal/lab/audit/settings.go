@@ -31,7 +31,7 @@ func (a *Audit) compareAccount(ctx context.Context, checker *check.Checker, c *c
 	if err != nil {
 		return err
 	}
-	shown := check.ShownAccount{Name: b.Name, PerDay: check.NoLimit}
+	shown := check.ShownAccount{Name: b.Name, PerDay: check.NoLimit, Closed: b.ForwardTo != "" || b.ForwardLost}
 	if b.PerDayMinor != nil {
 		shown.PerDay = entry.Amount(*b.PerDayMinor)
 	}

@@ -44,3 +44,24 @@ func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }
+
+func TestAClosedAccountNeedNotShowItsLimit(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1, Openings: network.Listed(labtest.Openings(1, 2))})
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	home, err := l.Client(0)
+	must(home, err)
+	defer home.Close()
+	must(home.LimitAccount(t.Context(), &api.LimitAccountRequest{Key: "limit", Account: "earth-1:1", Limit: &api.LimitAccountRequest_PerDayMinor{PerDayMinor: 5}}))
+	closed, err := home.CloseAccount(t.Context(), &api.CloseAccountRequest{Key: "close", Account: "earth-1:1", ForwardTo: "earth-1:2"})
+	must(closed, err)
+	must(home.GetPayment(t.Context(), &api.GetPaymentRequest{Id: closed.Id, WaitFor: api.StateFinal}))
+	a := Audit{Network: l.Network, Clients: []*client.Client{home}}
+	if result, err := a.Run(t.Context()); err != nil || !result.Verified {
+		t.Errorf("got %+v, %v", result, err)
+	}
+}

@@ -34,6 +34,8 @@ const NoLimit entry.Amount = -1
 type ShownAccount struct {
 	Name   string
 	PerDay entry.Amount
+	// A Closed account shows no limit, since none holds back its forwarding.
+	Closed bool
 }
 
 // Accounts lists those whose settings can be compared.
@@ -63,7 +65,7 @@ func (s *Settings) Contradicted(id entry.Account, shown ShownAccount) (kinds []e
 	if a.renamed != 0 && xxh3.HashString(shown.Name) != a.nameHash {
 		kinds = append(kinds, entry.Rename)
 	}
-	if a.limited != 0 && id.Home() == s.at && shown.PerDay != a.perDay {
+	if a.limited != 0 && id.Home() == s.at && !shown.Closed && shown.PerDay != a.perDay {
 		kinds = append(kinds, entry.Limit)
 	}
 	return kinds
