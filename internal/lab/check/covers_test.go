@@ -59,6 +59,17 @@ func both(first, second func(*coverRun)) func(*coverRun) {
 	}
 }
 
+// replayAtCys settles the run, and checks the history of Cy's outpost.
+func (r *lossRun) replayAtCys(t *testing.T) {
+	packed := pack(r.rows)
+	if _, err := r.Settle(packed, r.Closings.Name); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (c coverRun) judge(t *testing.T) []Finding {
 	checker := New(network.Scaled(3, 3))
 	checker.Closings = closing.Closings{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
@@ -121,13 +132,7 @@ func (c coverRun) judge(t *testing.T) []Finding {
 	r.Watch(cy, 0)
 	r.SoleClient(0, 2)
 	r.SoleClient(1, 2)
-	packed := pack(r.rows)
-	if _, err := r.Settle(packed, checker.Closings.Name); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {
-		t.Fatal(err)
-	}
+	r.replayAtCys(t)
 	r.Linearizable(SearchSteps)
 	return r.Findings()
 }
@@ -230,13 +235,7 @@ func TestALostCreditOnAnAdviceAddsToCreditsThatHaveArrived(t *testing.T) {
 			r.Life(2).Serves(r.tick())
 			r.SoleClient(0, 2)
 			r.SoleClient(1, 3)
-			packed := pack(r.rows)
-			if _, err := r.Settle(packed, checker.Closings.Name); err != nil {
-				t.Fatal(err)
-			}
-			if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {
-				t.Fatal(err)
-			}
+			r.replayAtCys(t)
 			if test.want != "" {
 				wantFinding(t, checker, RuleSpendable, test.want)
 			} else if found := r.Findings(); len(found) > 0 {
