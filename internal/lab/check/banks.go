@@ -26,32 +26,39 @@ type Bank struct {
 	fed  map[entry.ID]FeedEntry
 	sent map[string]Fields
 	// captured has what the payees of other banks have asked of its accounts' holds. Their keys are not for it to see.
-	captured map[Fields]bool
-	// locked has the accounts that an operator has frozen, and closed those whose money the outpost sends on.
-	locked, closed map[entry.Account]bool
+	captured map[capture]bool
+	// locked has the accounts that an operator has frozen.
+	locked map[entry.Account]bool
+	// closures has the number of the first closure of one account into another, after which the outpost sends money on with no key.
+	closures map[[2]entry.Account]entry.Number
 	// last is the latest final entry, and firstKeyed the first own entry that had a key.
 	last       FeedEntry
 	firstKeyed entry.Number
 	restored   bool
 }
 
+type capture struct {
+	hold   entry.ID
+	amount entry.Amount
+}
+
 // NewBank returns a Bank that has read nothing. Its feed must begin at the genesis.
 func (c *Checker) NewBank(home entry.Outpost, accounts entry.AccountRanges, limit entry.Amount) *Bank {
 	return &Bank{
 		Home: home, Accounts: accounts, Limit: limit, checker: c, fed: map[entry.ID]FeedEntry{}, sent: map[string]Fields{},
-		captured: map[Fields]bool{}, locked: map[entry.Account]bool{}, closed: map[entry.Account]bool{},
+		captured: map[capture]bool{}, locked: map[entry.Account]bool{}, closures: map[[2]entry.Account]entry.Number{},
 	}
 }
 
 // Has reports whether an account is the bank's.
 func (b *Bank) Has(a entry.Account) bool { return a.Home() == b.Home && b.Accounts.Has(a.Number()) }
 
-// Sent notes a request that anyone has sent, under a key of the sender's.
-func (b *Bank) Sent(key string, sender entry.Account, f Fields) {
+// Sent notes a request that anyone has sent, under a key of the sender's. of is the entry that it names, if any.
+func (b *Bank) Sent(key string, sender entry.Account, f Fields, of *entry.ID) {
 	if b.Has(sender) {
 		b.sent[key] = f
-	} else if b.Has(f.From) {
-		b.captured[f] = true
+	} else if b.Has(f.From) && of != nil {
+		b.captured[capture{*of, f.Amount}] = true
 	}
 }
 
@@ -96,15 +103,17 @@ func (b *Bank) Fed(takenBack []entry.ID, entries []FeedEntry) {
 }
 
 func (b *Bank) checkKey(e *FeedEntry) {
+	route, of := [2]entry.Account{e.From, e.To}, e.Extras.Fields().Other
+	closure, closed := b.closures[route]
 	switch sent := b.sent[e.Key]; {
-	case e.Kind == entry.Close:
-		b.closed[e.From] = true
-	case e.Kind != entry.Payment, e.Key == "" && b.closed[e.From]:
+	case e.Kind == entry.Close && (!closed || e.ID.Number < closure):
+		b.closures[route] = e.ID.Number
+	case e.Kind != entry.Payment, e.Key == "" && closed && e.ID.Number > closure && of == entry.ID{}:
 	case e.Key != "" && (sent.From != e.From || sent.To != e.To || sent.Amount != e.Amount):
 		b.fail(e.ID, "has a key that its bank didn't send it with")
 	case e.Key != "" && b.firstKeyed == 0:
 		b.firstKeyed = e.ID.Number
-	case e.Key == "" && e.Reserves() < 0 && b.captured[Fields{From: e.From, To: e.To, Amount: e.Amount}]:
+	case e.Key == "" && e.Reserves() < 0 && b.captured[capture{of, e.Amount}]:
 	case e.Key == "" && b.Has(e.From) && !b.restored && b.firstKeyed != 0 && e.ID.Number >= b.firstKeyed:
 		b.fail(e.ID, "has no key")
 	}

@@ -32,12 +32,42 @@ func TestABanksFeedIsJudged(t *testing.T) {
 	} {
 		checker := New(network.Scaled(1, 1))
 		b := checker.NewBank(0, entry.RangesOf(entry.AccountRange{First: 1, Last: 1}), c.limit)
-		b.Sent("k", own, Fields{From: own, To: other, Amount: 3})
+		b.Sent("k", own, Fields{From: own, To: other, Amount: 3}, nil)
 		b.Fed(nil, c.fed)
 		b.Fed(c.takenBack, nil)
 		b.Settle(entry.Packed{}.Append(0, []entry.Entry{deposit.Entry, paid.Entry}), c.shown)
 		if found := checker.Findings(); (len(found) == 0) != (want == "") || want != "" && !strings.Contains(found[0].Detail, want) {
 			t.Errorf("found %v, want %q", found, want)
+		}
+	}
+}
+
+// The account pays with a key as entry 1, and is closed into heir as entry 5. A shop of another bank has asked to capture 3 of one hold.
+func TestOnlyForwardsAndOthersCapturesMayLackAKey(t *testing.T) {
+	own, shop, heir := entry.NewAccount(0, 1), entry.NewAccount(0, 2), entry.NewAccount(0, 3)
+	hold, otherHold := entry.ID{Number: 2}, entry.ID{Number: 3}
+	row := func(n entry.Number, to entry.Account, extra entry.Extra) FeedEntry {
+		return FeedEntry{Entry: entry.Entry{From: own, To: to, Amount: 3, Extras: extra.Pack()}, ID: entry.ID{Number: n}}
+	}
+	for name, c := range map[string]struct {
+		FeedEntry
+		excused bool
+	}{
+		"a forward":                       {row(6, heir, entry.Extra{}), true},
+		"a payment from before its end":   {row(4, heir, entry.Extra{}), false},
+		"a later one to another account":  {row(6, shop, entry.Extra{}), false},
+		"a refund to the heir":            {row(6, heir, entry.Extra{Other: hold}), false},
+		"the shop's capture":              {row(4, shop, entry.Extra{Other: hold, Sum: 9}), true},
+		"a capture of as much of another": {row(4, shop, entry.Extra{Other: otherHold, Sum: 9}), false},
+	} {
+		checker := New(network.Scaled(1, 1))
+		b := checker.NewBank(0, entry.RangesOf(entry.AccountRange{First: 1, Last: 1}), 0)
+		b.Sent("k", own, Fields{From: own, To: shop, Amount: 3}, nil)
+		b.Sent("j", shop, Fields{From: own, To: shop, Amount: 3}, &hold)
+		keyed, closure := row(1, shop, entry.Extra{}), row(5, heir, entry.Extra{})
+		keyed.Key, closure.Kind = "k", entry.Close
+		if b.Fed(nil, []FeedEntry{keyed, closure, c.FeedEntry}); c.excused != (len(checker.Findings()) == 0) {
+			t.Errorf("for %s with no key, it found %v", name, checker.Findings())
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (w *World) stayingBanks() []*bankClient {
 // tellBanks shows the feeds' checkers a request before it is sent.
 func (w *World) tellBanks(r *ledger.Request) {
 	for _, b := range w.banks {
-		b.Sent(r.Key, r.Scope(), check.Fields{From: r.From, To: r.To, Amount: r.Amount})
+		b.Sent(r.Key, r.Scope(), check.Fields{From: r.From, To: r.To, Amount: r.Amount}, r.Of)
 	}
 }
 

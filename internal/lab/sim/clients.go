@@ -155,7 +155,7 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 				attempt.Reference = r.Key[:len(r.Key)-8] // the rest counts the row's attempts
 			}
 			w.Must(w.attempts.Add(&attempt))
-		} else if first && a.Reason != ledger.DepositLimit && (!freezes || a.Reason != request.FrozenByOperator && (a.Reason != request.AccountClosed || !w.closesAccounts())) && a.Reason != request.OutpostLeaving {
+		} else if first && a.Reason != ledger.DepositLimit && (!freezes || a.Reason != request.FrozenByOperator && (a.Reason != request.AccountClosed || !w.closing[r.From] && !w.retiring.Has(home))) && a.Reason != request.OutpostLeaving {
 			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared, Arrived: arrived}, w.accepted[home])
 			if !freezes {
 				w.noteOpened(a.Account)
@@ -356,6 +356,3 @@ func (w *World) Load(bulkRows int) (stop func()) {
 	next()
 	return func() { stopped = true }
 }
-
-// closesAccounts reports whether some client may have closed an account that another then freezes.
-func (w *World) closesAccounts() bool { return w.scheming || w.banks != nil && w.shopping }

@@ -16,6 +16,8 @@ import (
 type rosterState struct {
 	// stopped outposts are not started by anything. furnished newcomers have the usual accounts, and those in left have retired.
 	stopped, furnished, left entry.Outposts
+	// retiring outposts have been told to leave, and so close their accounts.
+	retiring entry.Outposts
 	// recovering has the leavers that were last seen waiting for a closing.
 	recovering entry.Outposts
 	// forgetful outposts lose their folders' lists of newcomers with their data.
@@ -144,6 +146,7 @@ func (w *World) openAccountsAt(home entry.Outpost) {
 
 // Retire has an outpost leave, with its money going into an account.
 func (w *World) Retire(leaver entry.Outpost, into entry.Account) {
+	w.retiring |= 1 << leaver
 	w.insist(leaver, func(s *ledger.Summary) (*roster.Command, bool) {
 		if w.recovering &^= 1 << leaver; !s.Serves() {
 			w.recovering |= 1 << leaver

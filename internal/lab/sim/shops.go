@@ -14,6 +14,8 @@ type shopLoad struct {
 	shopping bool
 	// holds and sales have been accepted, oldest first.
 	holds, sales []sale
+	// closing has the accounts whose closure has been asked for.
+	closing map[entry.Account]bool
 }
 
 type sale struct {
@@ -61,7 +63,9 @@ func (w *World) shopRequests(home entry.Outpost) (rs []ledger.Request) {
 	add := func(r ledger.Request) {
 		r.Key = w.newKey()
 		r.Details = w.someDetails(&r)
-		w.tellBanks(&r)
+		if w.tellBanks(&r); r.Kind == entry.Close {
+			w.closing[r.From] = true
+		}
 		rs = append(rs, r)
 	}
 	if w.scheming && w.rand.IntN(2) == 0 {

@@ -118,7 +118,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 	net.ID, net.Genesis = "simulated", time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
 	net.Format = int(ledger.NewestFormat)
 	w := &World{t: t, Sim: sim, rand: sim.Rand, Net: net, links: map[network.LinkID]*emulator.Model{}}
-	w.stalled = map[network.LinkID]func([]byte) bool{}
+	w.stalled, w.closing = map[network.LinkID]func([]byte) bool{}, map[entry.Account]bool{}
 	w.Options = replica.Options{
 		StepLimit: 2000,
 		Group:     raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},

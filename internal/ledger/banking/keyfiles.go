@@ -25,14 +25,14 @@ func (k *keyFiles) pages() int64 { return k.inEarlier + k.inLater }
 
 func (k *keyFiles) open(fs vfs.FS, dir string, filePages int64) error {
 	k.later = new(pagelog.Folder)
-	checked := k.inEarlier
-	if k.inLater > 0 { // that file may be cold
-		checked = 0
-	}
-	if err := k.earlier.Open(fs, dir, earlierFile, checked); err != nil {
+	if err := k.later.Open(fs, dir, filePages, k.inLater); err != nil {
 		return err
 	}
-	return k.later.Open(fs, dir, filePages, k.inLater)
+	checked := k.inEarlier
+	if k.coldPages() > 0 { // this replica may not have that file's bytes
+		checked = 0
+	}
+	return k.earlier.Open(fs, dir, earlierFile, checked)
 }
 
 func (k *keyFiles) close() error {

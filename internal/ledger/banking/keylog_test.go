@@ -1,6 +1,7 @@
 package banking
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -72,4 +73,18 @@ func TestOnlyTheLastKeysOfBanksAreHot(t *testing.T) {
 	must(log.Open(fs, "banks", filePages))
 	expect(last-100, last)
 	must(log.Close())
+}
+
+func TestAHotFileOfEarlierKeysIsCheckedAtTheStart(t *testing.T) {
+	fs, log := vfs.NewMem(), new(KeyLog)
+	err := log.Open(fs, "banks", 2)
+	for serial := uint64(1); err == nil && log.files.inLater == 0; serial++ {
+		err = log.Add(serial, keys.AppendText(nil, "key"), false, []formats.Format{formats.V6, formats.V7}[log.files.inEarlier])
+	}
+	if err = errors.Join(err, log.Close(), fs.Remove("banks/keys")); err != nil {
+		t.Fatal(err)
+	}
+	if err := log.Open(fs, "banks", 2); err == nil {
+		t.Error("it opened without a hot file")
+	}
 }
