@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,22 +40,34 @@ type bookedNetwork struct {
 	final     uint64
 }
 
+func startBookedNetwork(b *testing.B) *bookedNetwork {
+	people := workload.NewPopulation(workload.Config{Seed: rand.Uint64(), Accounts: *bookedAccounts, Outposts: 5})
+	return &bookedNetwork{people: people, Lab: labtest.Start(b, lab.Options{Openings: network.Listed(people.Openings()), Speed: 240})}
+}
+
 // bookNetwork calls each of first before the payments.
 func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
-	n, ctx := &bookedNetwork{people: workload.NewPopulation(workload.Config{Seed: rand.Uint64(), Accounts: *bookedAccounts, Outposts: 5})}, b.Context()
-	n.Lab = labtest.Start(b, lab.Options{Openings: network.Listed(n.people.Openings()), Speed: 240})
+	n, ctx := startBookedNetwork(b), b.Context()
 	config := rig.Must(n.ClientConfig(0))(b)
 	operator := rig.Must(client.New(config))(b)
 	defer operator.Close()
 	config.Token = rig.Must(operator.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleBank, Accounts: "1-20000000", DepositLimitMinor: new(int64(0))}))(b).Secret
 	n.bank, n.tokenFile = rig.Must(client.New(config))(b), filepath.Join(b.TempDir(), "bank.token")
 	b.Cleanup(n.bank.Close)
-	var senders errgroup.Group
-	senders.Go(func() error { return os.WriteFile(n.tokenFile, []byte(config.Token), 0o600) })
+	rig.Must(0, os.WriteFile(n.tokenFile, []byte(config.Token), 0o600))(b)
 	n.final = uint64(*bookedAccounts) + 1 // with the entry that gives the bank its accounts
 	for _, do := range first {
 		do(n)
 	}
+	n.payInBatches(b)
+	labtest.Await(b, "all to be final", func() bool {
+		return rig.Must(operator.GetHash(ctx, &api.GetHashRequest{}))(b).FinalPosition >= n.final
+	})
+	return n
+}
+
+func (n *bookedNetwork) payInBatches(b *testing.B) {
+	var senders errgroup.Group
 	began := time.Now()
 	for home := range entry.Outpost(5) {
 		const rows = 2000
@@ -71,7 +84,7 @@ func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
 					})
 				}
 				var response *api.PayBatchResponse
-				response, err = c.PayBatch(ctx, request)
+				response, err = c.PayBatch(b.Context(), request)
 				left -= len(slices.DeleteFunc(response.GetAnswers(), func(a *api.Answer) bool { return a.Outcome != api.OutcomeAccepted }))
 			}
 			return err
@@ -81,10 +94,6 @@ func bookNetwork(b *testing.B, first ...func(*bookedNetwork)) *bookedNetwork {
 		b.Fatal(err)
 	}
 	fmt.Printf("paid at %.0f payments/s\n", float64(*bookedPayments)/time.Since(began).Seconds())
-	labtest.Await(b, "all to be final", func() bool {
-		return rig.Must(operator.GetHash(ctx, &api.GetHashRequest{}))(b).FinalPosition >= n.final
-	})
-	return n
 }
 
 // runWatched runs a command, and gives its peak memory in MiB on Linux. The kernel's own figure for a child would include its parent's memory.
@@ -248,4 +257,55 @@ func (n *bookedNetwork) closeDay(b *testing.B, operator *client.Client, day uint
 	})
 	rig.Must(operator.CloseDay(b.Context(), &api.CloseDayRequest{Day: day}))(b)
 	return final
+}
+
+// BenchmarkPaymentsBesideBanks pays in batches at every outpost, and then one at a time at earth-1. With banks, every account is
+// a named bank's, and earth-1 closes a day and gives the positions every two seconds.
+func BenchmarkPaymentsBesideBanks(b *testing.B) {
+	for name, banks := range map[string]bool{"none": false, "banks": true} {
+		b.Run(name, func(b *testing.B) {
+			n := startBookedNetwork(b)
+			c, g := rig.Must(n.Client(0))(b), n.people.Generator(0, 1)
+			defer c.Close()
+			if banks {
+				defer n.keepBooks(b, c)()
+			}
+			n.payInBatches(b)
+			var took []float64
+			for began := time.Now(); time.Since(began) < 15*time.Second; {
+				p, start := g.Next(), time.Now()
+				request := &api.Payment{Key: client.NewKey(), From: n.Network.FormatAccount(p.From), To: n.Network.FormatAccount(p.To), AmountMinor: int64(p.Amount)}
+				if answer, _ := c.Pay(b.Context(), request); answer.GetOutcome() == api.OutcomeAccepted {
+					took = append(took, 1000*time.Since(start).Seconds())
+				}
+			}
+			slices.Sort(took)
+			fmt.Printf("%d single payments: median %.3f ms, p99 %.3f ms\n", len(took), took[len(took)/2], took[len(took)*99/100])
+		})
+	}
+}
+
+func (n *bookedNetwork) keepBooks(b *testing.B, operator *client.Client) (stop func()) {
+	for home := range entry.Outpost(5) {
+		c := rig.Must(n.Client(home))(b)
+		for name, accounts := range map[string]string{"ares": "1-2000", "boreal": "2001-20000000"} {
+			rig.Must(c.IssueToken(b.Context(), &api.IssueTokenRequest{Role: api.RoleBank, Bank: name, Accounts: accounts, DepositLimitMinor: new(int64(0))}))(b)
+		}
+		c.Close()
+	}
+	var clerk errgroup.Group
+	var stopped atomic.Bool
+	clerk.Go(func() (err error) {
+		for day := uint64(1); err == nil && !stopped.Load(); day++ {
+			if _, err = operator.CloseDay(b.Context(), &api.CloseDayRequest{Day: day}); err == nil {
+				_, err = operator.GetBankSettlement(b.Context(), &api.GetSettlementRequest{})
+			}
+			time.Sleep(2 * time.Second)
+		}
+		return err
+	})
+	return func() {
+		stopped.Store(true)
+		rig.Must(0, clerk.Wait())(b)
+	}
 }
