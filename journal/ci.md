@@ -99,7 +99,7 @@ The simulated disks fail by the count of reads, so these need not be the same ru
 
 A whole run of 17dd6899 then took 1,968 s and 863 core-minutes, with a few other jobs beside it. **It failed.** Three failures have been fixed or answered since: a takeover straight after an abort, a feed on a bounded disk, and a 400 in a storm, whose cause is not established.
 Five seeds of `TestRandomBanks` failed `exactly-once` through a fault in the simulator's client. When a bank's freeze was refused because a shop had closed the account, it told the checker of the previous entry again.
-It now expects that refusal in worlds with both banks and shops, and every seed passes. No second model has read that change.
+It now expects that refusal, and every seed passes. [A second model narrowed that change](scheme.md#a-second-reading-of-the-banks-checks).
 
 These seeds are still open. None has been changed or skipped. Run one with `go test -tags long ./internal/lab/sim -run 'NAME$/^SEED$'`.
 

@@ -39,6 +39,8 @@ Checks of the XML, with schemas from open-source repositories, none of them comm
 - Of 34 public samples, 30 were carried out or rejected by transaction once their accounts and currency were replaced. Most are in an envelope, which is why the reader takes one. Three were refused since their `Document` is in no namespace, and one for a currency that my script had missed.
 - `variants` found no misreading in 39 forms of the two examples, or in 62 of a sheet with the three columns of details. Each ran against its own earlier payment, so any other reading would have shown as `key_reused`. Amounts with exponents, and an unknown column, stop a sheet as they did before.
 
+A later search found the full schemas, in `phoughton/pyiso20022` at cfb785f. Against those, `xmllint` passed seven pacs.002.001.10 and three each of pain.002.001.03 and .10 from real processes, a day's camt.053, and both examples. The reports had `ACSC`, `RJCT` and `PART`, and all but version 03 had `PDNG`.
+
 ## Requests to pay
 
 | Question | Chosen | Rejected |
@@ -74,7 +76,7 @@ Another model, which wrote none of this, read it and tried it on real processes.
 These held: a leader killed during a pacs.008 of 30,000 and during a pacs.004 of 60, a restore from peers that lost keys and one answer, restores from the vault and from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
 
 200 accounts put 4,000 requests before one holder. A limit for each bank or outpost would bound that, but would let ten accounts shut out the holder's real landlord, so it stays by pair. Only staff and banks open accounts.
-An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked.
+An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked. That and the flood are known issues, each with a test.
 
 `Checker.FreezesUnrecorded` is sound. It waives only the match of a freeze with an answer, in worlds that had no freezes before, and the replay still enforces each freeze.
 The simulator's client had been let off `account_closed` for freezes in every world, and now is only in those with returns.
@@ -93,3 +95,16 @@ A search can't see a credit whose details are lost or pending, so another credit
 
 Pending details hold up only returns from their own payee. Under live traffic some are nearly always pending, and a credit that is still on a link can't be allowed for in any case.
 The statement is read before the search that decides, since details that arrive between the two would otherwise be in neither.
+
+## A second reading of the banks' checks
+
+A model that wrote none of them read four changes. Each was looser than it had to be.
+
+| Change | It let through | Now |
+|---|---|---|
+| The simulator's client expects `account_closed` for a freeze | That refusal for any account, in worlds with shops and banks or a scheme | Only for an account whose closure was asked for, or whose outpost was told to leave. Without the second case, all six seeds with retirements failed |
+| A feed's payment from a closed account needs no key | Its refunds and captures, and earlier payments as they came again as final | Only a later plain payment to the closure's account |
+| Nor does a capture by another bank's payee | Any capture of the same amount between those accounts | Only of that hold. If both sides race for one hold with one amount, a missing key still passes |
+| `banks/keys` is not read at a start once later files exist | A missing or short file that was still hot | It is read unless it is cold. A new test also reads keys that have left a bounded disk |
+
+Days and positions also held on real processes: banks made by 09e19816, a rolling upgrade with Mars dark, and then a restore from peers that lost a close. Closes and names are refused until the dark outpost has been heard.
