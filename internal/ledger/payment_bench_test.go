@@ -27,7 +27,7 @@ func BenchmarkPayments(b *testing.B) {
 		b.Run(fmt.Sprint(shape.batches, "x", shape.rows), func(b *testing.B) {
 			l, batch, paid := startCatchingUp(b, people), ledger.Batch{Requests: make([]ledger.Request, shape.rows)}, 0
 			if *benchActs && shape.rows == 1 {
-				batch.Token, batch.Act = 1, &oversight.Act{Call: "Pay", Role: "operator", Request: make([]byte, 72)}
+				batch.Token, batch.Act = 1, &oversight.Act{Call: "Pay", Role: "operator"}
 			} else if *benchActs {
 				batch.Token, batch.Act = 1, &oversight.Act{Call: "PayBatch", Role: "operator", Omitted: "payments"}
 			}

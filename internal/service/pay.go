@@ -181,7 +181,7 @@ func (s *payments) paymentRequest(ctx context.Context, who *caller, p *api.Payme
 }
 
 // requestedPayment undoes paymentRequest.
-func (s *payments) requestedPayment(r *ledger.Request) *api.Payment {
+func (s *local) requestedPayment(r *ledger.Request) *api.Payment {
 	p := &api.Payment{
 		From: s.net().FormatAccount(r.From), To: s.net().FormatAccount(r.To), AmountMinor: int64(r.Amount),
 		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,

@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/oversight"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
@@ -77,7 +78,12 @@ func (s *trailCalls) describeRecord(r *oversight.Record) *api.AuditRecord {
 	if r.Approval != 0 {
 		out.Approval = r.Approval.String()
 	}
-	out.Request, _, _ = showRequest(&r.Act) // no request may keep the trail from being read
+	// No request may keep the trail from being read.
+	act := r.Act
+	if row, err := request.ReadRow(act.Row, s.home); err == nil {
+		act.Request, _ = s.requestedPayment(row).MarshalVT()
+	}
+	out.Request, _, _ = showRequest(&act)
 	return out
 }
 

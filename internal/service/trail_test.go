@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/token"
@@ -86,4 +88,27 @@ func TestAReplicaRecordsWhatItDidAndNotWhatItRefused(t *testing.T) {
 	rig.Must(c.Vouch(rig.Context(t), &api.VouchRequest{}))(t)
 	labtest.Await(t, "the record to be sent", func() bool { return len(dir.Unsent()) == 0 })
 	equal(t, "the trail", trailOf(t, c), "Vouch at earth-1/1; ")
+}
+
+func TestTheTrailHasEveryFieldOfASinglePayment(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}))
+	o.news()
+	for i, sent := range []string{
+		`{"key":"plain","from":"earth-1:1","to":"earth-1:2","amount_minor":"1"}`,
+		`{"key":"0192F0C1-7B3A-7C4D-8E5F-0123456789AB","from":"earth-1:1","to":"earth-1:2","amount_minor":"2","memo":"für Zoë","payee_name":"Holder 2",` +
+			`"uetr":"97ed4827-7b6f-4491-a06f-b548d5a7512d","end_to_end_id":"INV-1","remittance":"rent"}`,
+		`{"key":"again","from":"earth-1:1","to":"earth-1:2","amount_minor":"3","allow_duplicate":true}`,
+		`{"key":"0192f0c1-7b3a-7c4d-8e5f-0123456789ab","from":"earth-1:1","to":"earth-1:4000","amount_minor":"4"}`,
+	} {
+		in := new(api.Payment)
+		if err := protojson.Unmarshal([]byte(sent), in); err != nil {
+			t.Fatal(err)
+		}
+		rig.Must(o.alice.Pay(rig.Context(t), in))(t)
+		records := o.news()
+		equal(t, "the trail", events(records), []string{"done Pay alice", "refused Pay alice"}[i/3])
+		equal(t, "its request", records[0].Request+records[0].Omitted, sent)
+	}
+	equal(t, "a payment's fields, each of which must be above", new(api.Payment).ProtoReflect().Descriptor().Fields().Len(), 10)
 }

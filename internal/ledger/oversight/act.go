@@ -33,7 +33,9 @@ type Act struct {
 	// Request is in protobuf, without the long or secret fields that Omitted names.
 	Request []byte `json:",omitempty"`
 	Omitted string `json:",omitempty"`
-	Need    Need   `json:",omitempty"`
+	// Row stands in for the request of a batch of one row, if the act has neither of those. It is that row and its key as the log has them, and only the ledger sets it.
+	Row  []byte `json:"-"`
+	Need Need   `json:",omitempty"`
 	// Fields is a SHA-256 of the call and its whole request. It is set only for a Person.
 	Fields []byte `json:",omitempty"`
 	// Once is 0 if the request has a key, and so takes effect once by itself. Otherwise it is random, and an approval serves only one such call.
@@ -52,7 +54,7 @@ func (a *Act) Append(dst []byte) []byte {
 // Read undoes Append. The act then refers to the reader's bytes.
 func (a *Act) Read(r *wire.Reader) {
 	a.readShown(r)
-	a.Need, a.Fields = Need(r.Below(uint64(Always)+1)), r.Bytes()
+	a.Need, a.Fields, a.Row = Need(r.Below(uint64(Always)+1)), r.Bytes(), nil
 }
 
 // appendShown encodes the fields that the trail keeps.

@@ -54,7 +54,7 @@ func (r *Record) append(dst []byte) []byte {
 	dst = r.appendShown(wire.Bytes(wire.Uint(wire.Uint(wire.Int(dst, r.At), r.Event), r.Token), r.Label))
 	dst = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(dst, r.Subject), r.First), r.Last-r.First), r.Life)
 	dst = wire.Uint(wire.Uint(wire.Uint(dst, r.Rows), r.Refusals), r.Approval)
-	return wire.Bytes(wire.Bytes(wire.Uint(dst, r.Approver.Token), r.Approver.Person), r.Approver.Label)
+	return append(wire.Bytes(wire.Bytes(wire.Uint(dst, r.Approver.Token), r.Approver.Person), r.Approver.Label), r.Row...)
 }
 
 func (r *Record) read(in *wire.Reader) {
@@ -64,6 +64,7 @@ func (r *Record) read(in *wire.Reader) {
 	r.Last, r.Life = r.First+entry.Number(in.Uint()), entry.Incarnation(in.Uint())
 	r.Rows, r.Refusals, r.Approval = int(in.Below(1<<31)), int(in.Below(1<<31)), RequestID(in.Uint())
 	r.Approver = Party{tokens.ID(in.Uint()), string(in.Bytes()), string(in.Bytes())}
+	r.Row = in.Fixed(len(in.Rest))
 }
 
 // Trail is the records up to some moment. It can be read beside later commands.
@@ -72,7 +73,7 @@ type Trail struct{ records pagelog.Records }
 // Count is the number of the last record.
 func (t *Trail) Count() uint64 { return t.records.Count() }
 
-// From lists the records from a number on that are not before a time. A record's Request is valid until the next is read.
+// From lists the records from a number on that are not before a time. A record's Request and Row are valid until the next is read.
 func (t *Trail) From(number uint64, since entry.Time) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		for stored, err := range t.records.From(number, int64(since)) {

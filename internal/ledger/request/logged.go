@@ -135,6 +135,7 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 			readKey(&b.Keys[i], r, o.Scope())
 		}
 	}
+	rows := start[:len(start)-len(r.Rest)]
 	if flags&runKeysFlag != 0 && b.RowKeys {
 		b.Stems = make([]keys.Stem, count)
 		for i, key := range b.Keys {
@@ -150,7 +151,7 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 				scope = entry.NewAccount(home, 0)
 			}
 		}
-		b.Fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], BatchSeed)
+		b.Fields = xxh3.HashSeed(rows, BatchSeed)
 		b.keyText = r.Rest
 		readKey(&b.Key, r, scope)
 	}
@@ -173,9 +174,24 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 	}
 	if flags&actFlag != 0 {
 		b.Act = &extend(&space.acts, 1)[0]
-		b.Act.Read(r)
+		if b.Act.Read(r); count == 1 && b.RowKeys && len(b.Act.Request) == 0 && b.Act.Omitted == "" {
+			b.Act.Row = rows
+		}
 	}
 	return r.Err()
+}
+
+// ReadRow gives the request of an oversight.Act's Row.
+func ReadRow(row []byte, home entry.Outpost) (*Request, error) {
+	r, o := wire.Reader{Rest: row}, new(Logged)
+	o.read(&r, new(BatchSpace), formats.V7, home)
+	key := r.Rest
+	readKey(new(keys.Key), &r, o.Scope())
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	o.Key = string(keys.Expand(nil, key))
+	return &o.Request, nil
 }
 
 func (o *Logged) read(r *wire.Reader, space *BatchSpace, format formats.Format, home entry.Outpost) {
