@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -103,8 +102,9 @@ func (c *conn) Read(p []byte) (n int, err error) {
 		defer func() { _ = c.SetReadDeadline(time.Time{}) }()
 	}
 	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
-		if errors.Is(err, os.ErrDeadlineExceeded) && c.look((*tally).withinText) { // net/http would take half a line for a whole one, and call a sound request malformed
-			c.cut()
+		// net/http answers 400 to most failed reads, and takes half a line for a whole one. That is true only if the caller has ended its input.
+		if err != nil && !errors.Is(err, io.EOF) && c.look((*tally).awaitsText) {
+			c.Close()
 		}
 		return 0, err
 	}

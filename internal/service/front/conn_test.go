@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 )
@@ -84,11 +85,35 @@ func TestBusyConnectionsTakeTurnsWhileOthersHaveTheMemory(t *testing.T) {
 }
 
 func TestARequestThatStallsInTheMiddleOfALineIsNotCalledMalformed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn := piped(t, echo).dial(t)
-		go func() { _, _ = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: x\r\nContent-Len") }() // it may be closed
-		if answer, err := io.ReadAll(conn); len(answer) > 0 || err != nil {
-			t.Errorf("it got %q, %v", answer, err)
-		}
-	})
+	const whole = "GET / HTTP/1.1\r\nHost: x\r\n\r\n"
+	for _, sent := range []string{"POST / HTTP/1.1\r\nHost: x\r\nContent-Len", "P", whole + "POST / HT"} {
+		synctest.Test(t, func(t *testing.T) {
+			conn := piped(t, echo).dial(t)
+			go func() { _, _ = io.WriteString(conn, sent) }() // it may be closed
+			if answers, err := io.ReadAll(conn); strings.Count(string(answers), "HTTP/1.1 ") != strings.Count(sent, whole) || err != nil {
+				t.Errorf("%q got %q, %v", sent, answers, err)
+			}
+		})
+	}
+}
+
+// failing is a connection whose input ends with an error.
+type failing struct {
+	net.Conn
+	input io.Reader
+}
+
+func (c failing) Read(p []byte) (int, error) { return c.input.Read(p) }
+
+func TestOnlyARequestThatItsCallerCutShortIsCalledMalformed(t *testing.T) {
+	for failure, want := range map[error]string{errNoRoom: "", io.EOF: "HTTP/1.1 400 Bad Request"} {
+		synctest.Test(t, func(t *testing.T) {
+			ours, theirs := net.Pipe()
+			piped(t, echo).conns <- failing{ours, io.MultiReader(strings.NewReader("POST / HTTP/1.1\r\nHo"), iotest.ErrReader(failure))}
+			answer, _ := io.ReadAll(theirs)
+			if status, _, _ := strings.Cut(string(answer), "\r\n"); status != want {
+				t.Errorf("after %q it got %q", failure, answer)
+			}
+		})
+	}
 }

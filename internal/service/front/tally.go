@@ -88,8 +88,8 @@ func (t *tally) receivedText(p []byte) {
 	}
 }
 
-// withinText reports whether an HTTP/1 request's headers have begun and not ended.
-func (t *tally) withinText() bool { return !t.pastHeaders && t.text > 0 }
+// awaitsText reports whether a read is for an HTTP/1 request's headers, some of which may have come with the request before.
+func (t *tally) awaitsText() bool { return !t.isHTTP2() && !t.pastHeaders }
 
 // hasTooManyHeaders is asked before a read. If net/http wants more of a request's headers, all that it has read of them was headers.
 func (t *tally) hasTooManyHeaders() bool { return !t.pastHeaders && t.lines > 2*maxHeaderFields }
