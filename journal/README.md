@@ -104,6 +104,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [front](front.md): A server of our own for waiting holders, since replaced.
 - [shared-connections](shared-connections.md): Single payments on shared HTTP/2 connections, since replaced.
 - [net-http](net-http.md): The API is served by Go's own HTTP server.
+- [single-payments](single-payments.md): What the audit trail cost a single payment, why reconnecting holders seemed to slow payments, and a 400 after a pause.
 - [holds](holds.md): Holds, refunds, cancelled keys and closed accounts.
 - [dated-payments](dated-payments.md): The payee's outpost releases a dated payment by its own clock.
 - [banks](banks.md): Banks that share an outpost.

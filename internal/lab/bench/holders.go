@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -33,6 +35,8 @@ const (
 	holdersSettle = 2 * time.Second
 	// Holders that lose their connections come back within reconnectSpread. At one instant, they would hold up the payers in this same process.
 	reconnectSpread = 500 * time.Millisecond
+	// reconnectBytes is three times what a holder allocates to come back over TLS.
+	reconnectBytes = 256 << 10
 )
 
 // Holders times payments and news at one outpost, while so many holders wait for news, each with a token and a connection.
@@ -103,6 +107,7 @@ func (c *crowd) drive() (err error) {
 	f.add("held_at_follower", held)
 	c.timeLoad("at_follower", lasting)
 
+	collect := postponeCollection(c.size * reconnectBytes)
 	c.timeLoad("reconnecting", func() {
 		c.at.Store(&leader.API)
 		c.abortOn(c.faults("kill", follower.Name))
@@ -110,6 +115,7 @@ func (c *crowd) drive() (err error) {
 		f.add("held_at_leader", held)
 		f.add("reconnect_s", took.Seconds())
 	})
+	collect()
 	c.timeQuiet("at_leader", leader)
 	c.mu.Lock()
 	c.refusals = newDurations() // so far they have included the crowd's handshakes
@@ -125,6 +131,21 @@ func (c *crowd) drive() (err error) {
 	}
 	f.add("max_rss_bytes", c.peakRSS())
 	return nil
+}
+
+// postponeCollection keeps this process from collecting its garbage until it has so many bytes more, or collect is called.
+// A collection amid the holders' handshakes holds up the payers beside them for over 100 ms, which would count as the ledger's (journal/single-payments.md).
+func postponeCollection(bytes int) (collect func()) {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	limit := debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(memory.Sys-memory.HeapIdle)+int64(bytes)))
+	percent := debug.SetGCPercent(-1)
+	return func() {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
+		runtime.GC()
+	}
 }
 
 // timeQuiet reports a replica's use of the processor with no load.
