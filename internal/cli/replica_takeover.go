@@ -44,11 +44,7 @@ func (c *takeoverCommand) Run(ctx context.Context, env *Env) error {
 	if own, err := folder.Load(env.Dir); err == nil && !env.Remote() {
 		return c.runAtReplica(ctx, env, order, own)
 	}
-	l, err := env.adminLab()
-	if err != nil {
-		return err
-	}
-	f, err := admin.Lock(ctx, l)
+	f, err := env.lockAdmin(ctx)
 	if err != nil {
 		return err
 	}

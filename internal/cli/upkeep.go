@@ -21,13 +21,17 @@ func printOldData(w io.Writer, old members.OldData) {
 	}
 }
 
-// withAdmin carries out an order with the admin folder locked, and prints its result.
-func withAdmin[R any](ctx context.Context, env *Env, run func(*admin.Folder) (R, error), write func(io.Writer, R)) error {
+func (env *Env) lockAdmin(ctx context.Context) (*admin.Folder, error) {
 	l, err := env.adminLab()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	f, err := admin.Lock(ctx, l)
+	return admin.Lock(ctx, l)
+}
+
+// withAdmin carries out an order with the admin folder locked, and prints its result.
+func withAdmin[R any](ctx context.Context, env *Env, run func(*admin.Folder) (R, error), write func(io.Writer, R)) error {
+	f, err := env.lockAdmin(ctx)
 	if err != nil {
 		return err
 	}

@@ -126,11 +126,4 @@ func (s *writing) forward(ctx context.Context, leader network.Slot, procedure st
 	return problem
 }
 
-func (s *local) stopped() bool {
-	select {
-	case <-s.stopping:
-		return true
-	default:
-		return false
-	}
-}
+func (s *local) stopped() bool { return rpc.IsClosed(s.stopping) }

@@ -47,11 +47,7 @@ func (s *payments) pay(ctx context.Context, procedure string, payment strictMess
 	if problem != nil {
 		return nil, problem
 	}
-	answer, err := s.submitOne(ctx, procedure, payment, request)
-	if err == nil {
-		callerOf(ctx).WaiveRecorded(answer)
-	}
-	return answer, err
+	return s.submitStrictly(ctx, procedure, payment, request)
 }
 
 func (s *payments) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {

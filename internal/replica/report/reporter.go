@@ -109,9 +109,6 @@ type Reporter struct {
 	muffling   muffling
 }
 
-// New makes a Reporter.
-func New(c Config) *Reporter { return &Reporter{Config: c} }
-
 func (r *Reporter) outlook(statuses []status.Outpost) *outlook.Outlook {
 	return outlook.New(r.Forecast(statuses[r.Home].Clock), r.Atlas.Network(), r.Home, r.Ledger.Announced(), statuses)
 }

@@ -17,7 +17,7 @@ func (a fixedAtlas) Addresses() *network.Network { return a.net }
 
 func TestAReplicaThatWaitsForItsVaultIsNotCalledUnheard(t *testing.T) {
 	net := network.Scaled(3, 3)
-	r := New(Config{File: net, Atlas: fixedAtlas{net}})
+	r := &Reporter{Config: Config{File: net, Atlas: fixedAtlas{net}}}
 	missed := &health.Verdict{Figures: &health.Figures{Links: health.Links{Unanswered: []entry.Outpost{1}}}}
 	if r.describeSickness(&status.Member{}, missed, 0) == "" {
 		t.Error("a replica that calls in vain is called well")
@@ -29,7 +29,7 @@ func TestAReplicaThatWaitsForItsVaultIsNotCalledUnheard(t *testing.T) {
 
 func TestAReplicaThatCopiesDataMakesNobodyWait(t *testing.T) {
 	net := network.Scaled(3, 3)
-	r := New(Config{File: net, Atlas: fixedAtlas{net}})
+	r := &Reporter{Config: Config{File: net, Atlas: fixedAtlas{net}}}
 	for role, want := range map[string]bool{"follower": true, "learner": false, "fetching": false, "rejoining": false} {
 		if sick := r.describeSickness(&status.Member{Role: role}, &health.Verdict{Slow: true}, 0); (sick != "") != want {
 			t.Errorf("a slow %s is sick: %q", role, sick)

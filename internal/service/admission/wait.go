@@ -75,7 +75,7 @@ func (c *Caller) AwaitNews(ctx context.Context, index *watch.Index, clock func()
 		}
 		index.Add(&changes, watched) // first, so that no change is missed
 		done, err := w.look(ctx, slept, look)
-		if done || err != nil || !time.Now().Before(until) || isClosed(c.halfClosed) {
+		if done || err != nil || !time.Now().Before(until) || rpc.IsClosed(c.halfClosed) {
 			return err
 		}
 		if slept = watched == *topic; !slept {
@@ -176,15 +176,6 @@ func earlier(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 // Waits reports whether the call is a stream, or has asked to wait for news.

@@ -16,3 +16,13 @@ func Pause(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// IsClosed reports whether a channel that only signals has been closed.
+func IsClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -174,7 +174,7 @@ func (p *Peer) doShared(ctx context.Context, call *Call, body []byte) (leader st
 	var failure error
 	defer func() { p.sharing.leave(c, failure != nil && ctx.Err() == nil) }()
 	if err := p.awaitShared(ctx, call, c); err != nil {
-		if isClosed(c.dialed) {
+		if IsClosed(c.dialed) {
 			failure = c.err
 		}
 		return "", p.notReached(err), !errors.Is(err, errNoSharing)
@@ -190,18 +190,9 @@ func (p *Peer) doShared(ctx context.Context, call *Call, body []byte) (leader st
 	return leader, problem, true
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
 // awaitShared waits for a connection to open, unless the call can have one of its own first.
 func (p *Peer) awaitShared(ctx context.Context, call *Call, c *shared) error {
-	if isClosed(c.dialed) {
+	if IsClosed(c.dialed) {
 		return c.err
 	} else if p.hasIdle() {
 		return errNoSharing
