@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -102,6 +104,23 @@ func (r *Reporter) describeReplica(m *status.Member, v *health.Verdict, apart ui
 	return out
 }
 
+// describeAdvices gives one for each receiver, as the metrics need. A large advice has a recent one beside it, and the two count together.
+func describeAdvices(n *network.Network, advices [][]advice.Chunk) (out []*api.OutpostStatus_Advice) {
+	var through [entry.MaxOutposts]entry.Stamp
+	var bytes [entry.MaxOutposts]uint64
+	for _, chunks := range advices {
+		for _, c := range chunks {
+			through[c.Receiver], bytes[c.Receiver] = max(through[c.Receiver], c.Through), bytes[c.Receiver]+uint64(len(c.Encoded))
+		}
+	}
+	for to, size := range bytes {
+		if size > 0 {
+			out = append(out, &api.OutpostStatus_Advice{To: n.Name(entry.Outpost(to)), Through: entry.Timestamp(through[to]), Bytes: size})
+		}
+	}
+	return out
+}
+
 func (r *Reporter) describeOutpost(outpost entry.Outpost, o *status.Outpost, now entry.Time) *api.OutpostStatus {
 	if !o.Heard {
 		return &api.OutpostStatus{Name: r.Atlas.Network().Name(outpost)}
@@ -115,13 +134,7 @@ func (r *Reporter) describeOutpost(outpost entry.Outpost, o *status.Outpost, now
 	if o.Held != nil { // or else this replica has yet to open its ledger
 		out.FinalHash, out.HeldBackBy = o.FinalHash.String(), r.Atlas.Network().Name(o.HeldBackBy)
 	}
-	for _, chunks := range o.Advices {
-		a := &api.OutpostStatus_Advice{To: r.Atlas.Network().Name(chunks[0].Receiver), Through: entry.Timestamp(chunks[0].Through)}
-		for _, c := range chunks {
-			a.Bytes += uint64(len(c.Encoded))
-		}
-		out.Advices = append(out.Advices, a)
-	}
+	out.Advices = describeAdvices(r.Atlas.Network(), o.Advices)
 	for i := range o.Plans {
 		out.Plans = append(out.Plans, DescribePlan(&o.Plans[i]))
 	}
