@@ -2,7 +2,10 @@ package keys
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+
+	"meridian.example/meridian/internal/base/disk"
 )
 
 // loadsPerPlan bounds the reads of one planChapters. They bring in a billion keys' sections.
@@ -91,7 +94,9 @@ func (s *Store) planChapters() error {
 
 func (s *Store) loadChapter(ch *chapter) error {
 	sections, err := s.workReader.readChapter(ch)
-	if err != nil {
+	if errors.Is(err, disk.ErrCold) { // the table has just left the disk
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for _, c := range sections {

@@ -2,9 +2,12 @@ package keys
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"sort"
+
+	"meridian.example/meridian/internal/base/disk"
 )
 
 const (
@@ -97,7 +100,9 @@ func (s *Store) resizeFilters() (err error) {
 			part = part[:i+1]
 			break
 		}
-		if filters[i], err = s.workReader.readFilter(r.section, r.planes); err != nil {
+		if filters[i], err = s.workReader.readFilter(r.section, r.planes); errors.Is(err, disk.ErrCold) {
+			filters[i], err = r.section.filter, nil // a filter only saves reads, so the store must not stop for it
+		} else if err != nil {
 			break
 		}
 	}
