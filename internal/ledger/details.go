@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"strings"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/detailing"
 )
@@ -24,6 +26,15 @@ func (l *Ledger) publishDetails() *detailing.View {
 		Names: l.detailsNames(), Roster: l.Roster, Counts: counts,
 		Sends: l.streams.CommonFormat >= Format7 && !st.Recovering() && st.Tail == nil,
 	})
+}
+
+// OwedFiles is detailing.View.Owed, for the names that a snapshot gives its files.
+func OwedFiles(s *Summary, reported []entry.Number) func(name string) bool {
+	owed := s.Details.Owed(reported)
+	return func(name string) bool {
+		file, ofDetails := strings.CutPrefix(name, detailsDir+"/")
+		return ofDetails && owed(file)
+	}
 }
 
 // beginParcels gives the step's work on its parcels.

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/archiving"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -12,6 +15,7 @@ type pins struct {
 	state   *state
 	group   *groupRef
 	control committer
+	reports *atomic.Pointer[backlogView]
 }
 
 // Pins implements vault.ArchivingReplica.
@@ -31,6 +35,20 @@ func (p pins) CommitPins(c archiving.Command, done func(error)) {
 
 // Listing implements vault.ArchivingReplica.
 func (p pins) Listing() *raftgroup.Listing { return p.group.Load().Listing() }
+
+// Owed implements vault.ArchivingReplica.
+func (p pins) Owed() func(name string) bool {
+	l := p.state.ledger.Load()
+	if l == nil {
+		return func(string) bool { return true }
+	}
+	var reported []entry.Number
+	s := l.Summary()
+	if heard := p.reports.Load(); heard != nil && heard.lastClosing == s.Closings.ID() {
+		reported = heard.parcels
+	}
+	return ledger.OwedFiles(s, reported)
+}
 
 // verified gives raftgroup.Config's Verified. A replica that names no archive keeps what it has.
 func (v *vaulting) verified() func() map[uint64]bool {

@@ -57,7 +57,7 @@ type vaulting struct {
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
 func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onChange func()) {
 	if guarded := control; c.Vault != nil && c.Archive != nil {
-		v.pins = &pins{v.state, v.group, &guarded}
+		v.pins = &pins{v.state, v.group, &guarded, v.reports}
 	}
 	control.vault = unguarded{}
 	v.control, v.dir, v.onChange = &control, c.Dir, onChange
@@ -214,10 +214,6 @@ func (v *vaulting) View() vault.View {
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
 		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Holders.Filling != 0 || v.pinning(),
 		Takeovers: g.Takeovers, Aborted: g.Aborted, Tables: v.archived.Load().Tables,
-	}
-	view.Deliveries = vault.Deliveries{Home: v.home, Held: s.Details.Parcels()}
-	if heard := v.reports.Load(); heard != nil {
-		view.Deliveries.Reported = heard.parcels
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

@@ -16,6 +16,7 @@ type View struct {
 	held    []parcel.Held
 	awaited []entry.Number
 	lossy   entry.Outposts
+	sends   bool
 }
 
 // Standing is what a View needs of the rest of the ledger.
@@ -30,7 +31,7 @@ type Standing struct {
 
 // Publish forgets what rewinds have made void, and gives a view. Only the apply loop may call it.
 func (s *State) Publish(at Standing) *View {
-	v := &View{moment: s.At(at.Names)}
+	v := &View{moment: s.At(at.Names), sends: at.Sends}
 	for i, count := range at.Counts {
 		other := entry.Outpost(i)
 		s.sent[other], s.awaited[other] = min(s.sent[other], at.Counts[at.Home]), min(s.awaited[other], count)
@@ -95,6 +96,31 @@ func (v *View) Parcels() []parcel.Held {
 		return nil
 	}
 	return v.held
+}
+
+// Owed gives the test of whether a file of the log may be needed for a parcel that has yet to arrive. reported is by destination:
+// the number up to which it has all its parcels. In doubt every file is owed, as after a restored destination has lost old ones. v may be nil.
+func (v *View) Owed(reported []entry.Number) func(file string) bool {
+	all := func(string) bool { return true }
+	if v == nil || !v.sends {
+		return all
+	}
+	m, reader := &v.moment, v.moment.log.Reader()
+	defer reader.Close()
+	var firsts []string
+	for _, h := range v.held {
+		if h.Stream != m.Home {
+			continue
+		} else if int(h.To) >= len(reported) {
+			return all
+		}
+		if first, found, err := reader.FirstFile(ownSource(m.Home, h.To), m.Drops.Serial(reported[h.To]+1)); err != nil {
+			return all
+		} else if found {
+			firsts = append(firsts, first)
+		}
+	}
+	return func(file string) bool { return len(firsts) > 0 && file >= slices.Min(firsts) }
 }
 
 // Awaited is by stream, or nil: how many numbers up to its last held entry with details for this outpost no parcel has covered yet.

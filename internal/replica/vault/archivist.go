@@ -26,6 +26,8 @@ type ArchivingReplica interface {
 	Pins() (_ archiving.State, ok bool)
 	CommitPins(c archiving.Command, done func(error))
 	Listing() *raftgroup.Listing
+	// Owed gives the test of whether a link has yet to deliver some of a file. That stays on the disks, since a link must not depend on a store.
+	Owed() func(name string) bool
 }
 
 const archivistName = "archive"
@@ -45,9 +47,8 @@ type archivist struct {
 	lookedAt time.Duration
 	batch    *batch
 	// retryAt is when to try again after a batch has failed.
-	retryAt    time.Duration
-	scrub      archiveScrub
-	deliveries deliveryWatch
+	retryAt time.Duration
+	scrub   archiveScrub
 }
 
 func newArchivist(s *site) *archivist {

@@ -53,8 +53,7 @@ type View struct {
 	// Pinned says that nothing may be pruned, since some replica has yet to fetch cold files, or some are being verified (R28).
 	Pinned bool
 	// Tables describes the tables of keys that may have left a replica's disk (tables.go).
-	Tables     [][]byte
-	Deliveries Deliveries
+	Tables [][]byte
 	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
 	Aborted   []uint64

@@ -122,15 +122,15 @@ func (a *archivist) plan(v *View, listing *raftgroup.Listing, pins *archiving.St
 	if !Crowded(kept, a.Archive.Disk) {
 		return nil, nil
 	}
-	verified := pins.VerifiedSet()
+	verified, owed := pins.VerifiedSet(), a.pins.Owed()
 	candidates := slices.DeleteFunc(oldestFirst(listing.Files), func(f transfer.File) bool {
 		leaves := !f.Archived && verified[cold.Mark(listing.Lineage, &f)]
 		if leaves {
 			kept -= f.Size
 		}
-		return f.Archived || leaves
+		return f.Archived || leaves || owed(f.Name)
 	})
-	if candidates = a.deliveries.sift(v, candidates); !Crowded(kept, a.Archive.Disk) || len(candidates) == 0 {
+	if !Crowded(kept, a.Archive.Disk) || len(candidates) == 0 {
 		return nil, nil
 	}
 	inVault, err := a.newest(v)

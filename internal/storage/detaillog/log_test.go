@@ -248,3 +248,25 @@ func BenchmarkFindOwn(b *testing.B) {
 	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "median-µs")
 	b.ReportMetric(float64(waits[len(waits)*9/10].Microseconds()), "p90-µs")
 }
+
+func TestFirstFileIsTheFirstThatARangeReads(t *testing.T) {
+	l := openLog(t, vfs.NewMem(), nil)
+	fill(t, l, rand.New(rand.NewPCG(1, 1)).Perm(200))
+	if len(l.Reader().shelves(ownSource)[0].levels) < 2 {
+		t.Fatal("the index has no page")
+	}
+	last := l.last[ownSource.To]
+	for low := uint64(1); low <= last+50; low += 37 {
+		r, want := l.Reader(), ""
+		must(t, r.Range(ownSource, low, last+50, func(*Record) bool { return false }))
+		for page := range r.cache {
+			if name := l.files.Name(page); want == "" || name < want {
+				want = name
+			}
+		}
+		got, found, err := r.FirstFile(ownSource, low)
+		if r.Close(); got != want || found != (want != "") || err != nil {
+			t.Fatalf("from key %d the first file is %q, %v, %v; want %q", low, got, found, err, want)
+		}
+	}
+}

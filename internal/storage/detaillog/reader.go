@@ -190,6 +190,29 @@ func readHead(in *wire.Reader) (level int, _ Source) {
 	return int(in.Byte()), readSource(in)
 }
 
+// FirstFile names the first file that Range can read for the keys from low on, if it can read any. The source's keys must rise.
+// A page of the index follows those that it points to, so it too lies in that file or a later one.
+func (r *Reader) FirstFile(source Source, low uint64) (name string, found bool, _ error) {
+	for _, s := range r.shelves(source) {
+		for level, pointers := range slices.Backward(s.levels) {
+			for ; ; level-- {
+				i := slices.IndexFunc(pointers, func(p pointer) bool { return p.high >= low })
+				if i < 0 {
+					break
+				} else if level == 0 {
+					return r.log.files.Name(pointers[i].page), true, nil
+				}
+				page, err := r.Page(pointers[i].page)
+				if err != nil {
+					return "", false, err
+				}
+				pointers = page.pointers
+			}
+		}
+	}
+	return "", false, nil
+}
+
 func visitWithin(records []Record, wanted bounds, visit func(*Record) bool) (more bool) {
 	for i := range records {
 		if key := records[i].Key; wanted.low <= key && key <= wanted.high && !visit(&records[i]) {

@@ -37,7 +37,10 @@ type openFile struct {
 func fileName(index int64) string { return fmt.Sprintf("%06d", index) }
 
 // Path names the file that has a page.
-func (f *Folder) Path(page int64) string { return f.fs.PathJoin(f.dir, fileName(page/f.filePages)) }
+func (f *Folder) Path(page int64) string { return f.fs.PathJoin(f.dir, f.Name(page)) }
+
+// Name is Path within the folder. Names sort as the files do.
+func (f *Folder) Name(page int64) string { return fileName(page / f.filePages) }
 
 // FilePages is how many pages a full file has.
 func (f *Folder) FilePages() int64 { return f.filePages }
