@@ -244,7 +244,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 // Open opens the ledger at a snapshot, or at genesis if that is nil. It
 // discards whatever the folder holds from later.
 func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
-	c.Options.SnapshotWork = cmp.Or(c.Options.SnapshotWork, 6_000_000)
+	c.Options.SnapshotWork = cmp.Or(c.Options.SnapshotWork, defaultSnapshotWork)
 	saved := &savedState{Tip: history.Tip{Point: history.Origin(len(c.firstNames()))}}
 	var l *Ledger
 	var err error

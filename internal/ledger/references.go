@@ -1,6 +1,9 @@
 package ledger
 
-import "meridian.example/meridian/internal/ledger/finding"
+import (
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/ledger/finding"
+)
 
 // referencesDir has the index of references. It is written past the recorder, since no snapshot has it.
 const referencesDir = "references"
@@ -16,4 +19,9 @@ func (l *Ledger) IndexReferences() (more bool, err error) {
 		return nil
 	})
 	return more, err
+}
+
+// ReferenceBytes is the size of the index of references, which it reads from the disk.
+func (l *Ledger) ReferenceBytes() int64 {
+	return disk.BytesUnder(l.config.FS, l.config.FS.PathJoin(l.config.Dir, referencesDir))
 }

@@ -42,6 +42,13 @@ func memoWork(batches []request.LoggedBatch) (work int) {
 	return work
 }
 
+const defaultSnapshotWork = 6_000_000
+
+// SnapshotWorkWithin is the default of Options.SnapshotWork, or less if the log between two snapshots could then pass some bytes.
+func SnapshotWorkWithin(logBytes int64) int {
+	return int(min(defaultSnapshotWork, logBytes/bytesPerWork))
+}
+
 // Snapshot is the state after the command at Index: a small part, and files
 // in the ledger's folder.
 type Snapshot struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/keyring"
 	"meridian.example/meridian/internal/base/loop"
@@ -116,6 +117,15 @@ type Links struct {
 	noticed           [entry.MaxOutposts]sentNotice // by the far outpost
 }
 
+const relayedDir, sheavesDir = "relayed", "sheaves"
+
+func (c *Config) beside(name string) string { return c.FS.PathJoin(c.FS.PathDir(c.Dir), name) }
+
+// DiskBytes adds up the folders that SpareDisk limits. It reads the disk.
+func (c *Config) DiskBytes() int64 {
+	return disk.BytesUnder(c.FS, c.Dir) + disk.BytesUnder(c.FS, c.beside(relayedDir)) + disk.BytesUnder(c.FS, c.beside(sheavesDir))
+}
+
 // Start starts the links of a replica, as a follower.
 func Start(c Config) *Links {
 	c.Options = c.Options.withDefaults()
@@ -132,7 +142,7 @@ func Start(c Config) *Links {
 	}
 	keeping := c.Runtime.NewLoop("link-keep")
 	l.started, l.keeper = l.now(), l.newKeeper(keeping)
-	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.FS.PathJoin(c.FS.PathDir(c.Dir), "relayed"), spareDisk: l.spareDisk, waiting: l.keeper.waiting, failed: func(err error) {
+	l.carrier = &carrier{loop: keeping, fs: c.FS, dir: c.beside(relayedDir), spareDisk: l.spareDisk, waiting: l.keeper.waiting, failed: func(err error) {
 		l.warn("cannot keep parcels for other outposts on disk, so their details may come late", "err", err)
 	}}
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})

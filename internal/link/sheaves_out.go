@@ -195,7 +195,7 @@ func (r *repairLane) wantSheaf(now time.Duration) {
 }
 
 func (l *Links) sheafDir(name string) string {
-	return l.FS.PathJoin(l.FS.PathDir(l.Dir), "sheaves", name)
+	return l.FS.PathJoin(l.beside(sheavesDir), name)
 }
 
 // makeSheaf has the build loop take the maker's steps, between its other work.

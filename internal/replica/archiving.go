@@ -16,6 +16,7 @@ type pins struct {
 	group   *groupRef
 	control committer
 	reports *atomic.Pointer[backlogView]
+	bound   *diskBound
 }
 
 // Pins implements vault.ArchivingReplica.
@@ -35,6 +36,9 @@ func (p pins) CommitPins(c archiving.Command, done func(error)) {
 
 // Listing implements vault.ArchivingReplica.
 func (p pins) Listing() *raftgroup.Listing { return p.group.Load().Listing() }
+
+// Indexed implements vault.ArchivingReplica.
+func (p pins) Indexed() int64 { return p.bound.indexed.Load() }
 
 // Owed implements vault.ArchivingReplica.
 func (p pins) Owed() func(name string) bool {

@@ -32,6 +32,7 @@ type gossip struct {
 	space    interface {
 		update(status.Members, *raftgroup.Status)
 	}
+	bound *diskBound
 	vault interface{ report() vault.Report }
 	keys  interface{ report() status.KeyReport }
 	fs    vfs.FS
@@ -97,7 +98,7 @@ func (g *gossip) Self() status.Member {
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.clock.vote(), g.reporter.TellHearing(), g.unreached.Load()
 	s.Standstill, s.Vault, s.Keys, s.LogPaused = g.reporter.Standstill(), g.vault.report(), g.keys.report(), raft.LogPaused
-	s.Cold = status.Cold{Lacking: raft.Lacking, Stuck: raft.Stuck, Kept: raft.Kept, Archived: raft.Archived}
+	s.Cold = status.Cold{Lacking: raft.Lacking, Stuck: raft.Stuck, Kept: raft.Kept + g.bound.indexed.Load(), Archived: raft.Archived}
 	return s
 }
 

@@ -17,7 +17,6 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/cold"
 	"meridian.example/meridian/internal/replica/report"
 	"meridian.example/meridian/internal/replica/status"
-	"meridian.example/meridian/internal/replica/vault"
 )
 
 // scrubEvery paces the search for damage in old data. At this pace it reads 180 GB of history a day.
@@ -27,7 +26,8 @@ const scrubEvery = time.Second
 func Start(c Config) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.Ledger.Keys.Reserve = reserveOf(c.Options.LowDisk)
-	c.Options.Group.ColdCacheBytes = vault.CacheBytes(c.Network.Outposts[c.Home].Disk)
+	bound := newDiskBound(c.Network.Outposts[c.Home].Disk)
+	bound.fit(&c.Options)
 	c.shareMemory()
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, atlas: newAtlas(&c), home: c.Home, slot: c.Slot, oldest: c.Options.oldestFormat()}
@@ -46,12 +46,12 @@ func Start(c Config) (*Replica, error) {
 	r.Watch("final", loops.Final)
 
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
-	r.vault = &vaulting{place: here, state: state, group: group, now: now, clock: r.time, reports: new(atomic.Pointer[backlogView])}
+	r.vault = &vaulting{place: here, state: state, group: group, now: now, clock: r.time, bound: bound, reports: new(atomic.Pointer[backlogView])}
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.keys = newKeyKeeper(&keyKeeper{place: here, state: state, ring: c.Keys, save: c.SaveKeys, log: c.Log})
 	r.gossip = newGossip(&gossip{
 		reads: c.Options.ReadsFormat, place: here, state: state, host: c.Host, now: now, log: c.Log, fs: c.FS, dir: c.Dir,
-		group: group, clock: r.time, reporter: r.reporter, space: r.space, vault: &r.vault.watch, keys: r.keys,
+		group: group, clock: r.time, reporter: r.reporter, space: r.space, bound: bound, vault: &r.vault.watch, keys: r.keys,
 	})
 	r.formats = &peerFormats{place: here, allUpgraded: c.AllUpgraded, reports: func() []link.OutpostStatus { return r.links.Status().Outposts }}
 	r.digests = &digests{place: here, state: state, log: c.Log, group: group, stepper: r.stepper}
@@ -78,7 +78,7 @@ func Start(c Config) (*Replica, error) {
 	}
 	links.Links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.Now,
-		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
+		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return min(r.space.beyondReserve(c.Slot), bound.spare.Load()) },
 		Addresses: c.Addresses, Send: r.vault.muffle(c.SendDatagram), Muffled: r.vault.muffled, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: func(s []byte) link.Entrance { return status.Entrance(s, c.Network.Founders()) }, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) },
@@ -139,6 +139,13 @@ func Start(c Config) (*Replica, error) {
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	if c.SendTo != nil && c.Network.Emulator == nil { // an emulated outpost has only one site
 		loop.Every(chores, dismissEvery, r.dismisser.dismiss)
+	}
+	if bound.bytes > 0 {
+		loop.Every(c.Runtime.NewLoop("bound"), measureEvery, func() {
+			if l := r.ledger.Load(); l != nil {
+				bound.measured(g.Listing().Kept, l.ReferenceBytes(), links.DiskBytes())
+			}
+		})
 	}
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)

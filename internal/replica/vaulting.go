@@ -49,6 +49,7 @@ type vaulting struct {
 	watch   vaultWatch
 	// reports is what the other outposts last said that they hold.
 	reports *atomic.Pointer[backlogView]
+	bound   *diskBound
 	// pins is nil if the outpost has no archive. archived is the archive's part of the ledger, as of the last command.
 	pins     *pins
 	archived atomic.Pointer[archiving.State]
@@ -57,7 +58,7 @@ type vaulting struct {
 // connect gives v the other parts, and makes the keeper if there is a store. That does nothing until start.
 func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onChange func()) {
 	if guarded := control; c.Vault != nil && c.Archive != nil {
-		v.pins = &pins{v.state, v.group, &guarded, v.reports}
+		v.pins = &pins{v.state, v.group, &guarded, v.reports, v.bound}
 	}
 	control.vault = unguarded{}
 	v.control, v.dir, v.onChange = &control, c.Dir, onChange

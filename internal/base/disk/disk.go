@@ -232,3 +232,15 @@ func MakeDir(fs vfs.FS, dir string) error {
 	}
 	return SyncDir(fs, parent)
 }
+
+// BytesUnder adds up the files at or below a path, leaving out any that it can't see.
+func BytesUnder(fs vfs.FS, path string) (bytes int64) {
+	if info, err := fs.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := fs.List(path)
+	for _, name := range names {
+		bytes += BytesUnder(fs, fs.PathJoin(path, name))
+	}
+	return bytes
+}

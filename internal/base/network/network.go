@@ -75,7 +75,7 @@ type Outpost struct {
 // LeastMemory is the least that an outpost's Memory can be set to.
 const LeastMemory = 512 << 20
 
-// LeastDisk is the least that Disk can be set to, except in an emulated network. A quarter of it must hold the log of a replica that others catch up from.
+// LeastDisk is the least that Disk can be set to, except in an emulated network. Below it, the log that a replica keeps for its peers must shrink.
 const LeastDisk = 16 << 30
 
 // HasVault reports whether the outpost names a vault. "none" keeps an emulated network from getting the default.

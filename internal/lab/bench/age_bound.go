@@ -39,7 +39,7 @@ func (a *ageing) timeLeaving() error {
 	return err
 }
 
-// noteDisk adds up the victim's data folder, after the reads that have filled its cache. The bound leaves the log a quarter, which a small one can't.
+// noteDisk adds up the victim's data folder, after the reads that have filled its cache.
 func (a *ageing) noteDisk() error {
 	var all, log int64
 	err := filepath.WalkDir(a.victim.DataDir(), func(path string, entry fs.DirEntry, err error) error {

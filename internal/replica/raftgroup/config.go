@@ -188,14 +188,21 @@ type Options struct {
 	ColdCacheBytes int64
 }
 
+// The defaults of the log's sizes.
+const (
+	DefaultSegmentBytes = raftlog.DefaultSegmentBytes
+	DefaultRetainBytes  = 256 << 20
+	DefaultCatchUpBytes = 2 << 30
+)
+
 func (o Options) withDefaults() Options {
 	return Options{
-		SegmentBytes:   cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
+		SegmentBytes:   cmp.Or(o.SegmentBytes, DefaultSegmentBytes),
 		CacheBytes:     cmp.Or(o.CacheBytes, 8<<20),
 		Memory:         o.Memory,
 		PendingBytes:   cmp.Or(o.PendingBytes, memory.Proposals.Most),
-		RetainBytes:    cmp.Or(o.RetainBytes, 256<<20),
-		CatchUpBytes:   cmp.Or(o.CatchUpBytes, 2<<30),
+		RetainBytes:    cmp.Or(o.RetainBytes, DefaultRetainBytes),
+		CatchUpBytes:   cmp.Or(o.CatchUpBytes, DefaultCatchUpBytes),
 		ChunkBytes:     cmp.Or(o.ChunkBytes, 256<<10),
 		TransferRate:   o.TransferRate,
 		FillRate:       o.FillRate,

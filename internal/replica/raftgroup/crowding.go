@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
@@ -24,7 +25,7 @@ func (r *replica) rejoinIfCrowded() {
 	_, replaced := transfer.Split(r.files, offered.files)
 	isArchived := func(f transfer.File) bool { return f.Archived }
 	wanted, replaced = slices.DeleteFunc(wanted, isArchived), slices.DeleteFunc(replaced, isArchived)
-	lacking := transfer.Bytes(wanted) - f.bytesUnder(f.path(incomingName)) - g.config.Spare()
+	lacking := transfer.Bytes(wanted) - disk.BytesUnder(f.fs, f.path(incomingName)) - g.config.Spare()
 	if lacking <= 0 || lacking > transfer.Bytes(replaced) {
 		return
 	}
@@ -40,16 +41,4 @@ func (r *replica) watchCrowding() {
 	if r.g.ticks%upTicks == 0 && r.logPaused(r.g.config.Slot) {
 		r.onFiles(r.rejoinIfCrowded)
 	}
-}
-
-// bytesUnder adds up the files at or below a path, leaving out any that it can't see.
-func (f folder) bytesUnder(path string) (bytes int64) {
-	if info, err := f.fs.Stat(path); err == nil && !info.IsDir() {
-		return info.Size()
-	}
-	names, _ := f.fs.List(path)
-	for _, name := range names {
-		bytes += f.bytesUnder(f.fs.PathJoin(path, name))
-	}
-	return bytes
 }

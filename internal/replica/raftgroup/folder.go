@@ -206,7 +206,7 @@ func (f folder) clear() error {
 	}
 	states, err := f.states()
 	for _, path := range states {
-		if incoming := f.path(incomingName); f.bytesUnder(path) > f.bytesUnder(incoming) {
+		if incoming := f.path(incomingName); disk.BytesUnder(f.fs, path) > disk.BytesUnder(f.fs, incoming) {
 			err = errors.Join(err, f.fs.RemoveAll(incoming), f.fs.Rename(path, incoming))
 		}
 		err = errors.Join(err, f.fs.RemoveAll(path))

@@ -74,7 +74,7 @@ type Cold struct {
 	// Lacking is in bytes. Stuck is how long no other copy has given some of them, in wall time.
 	Lacking int64
 	Stuck   time.Duration `json:",omitempty"`
-	// Kept is the bytes of its snapshot's files that belong on its disk, and Archived of those that have left.
+	// Kept is the bytes of its snapshot's files that belong on its disk, with a bounded disk's index of references, and Archived of those that have left.
 	Kept, Archived int64 `json:",omitempty"`
 }
 

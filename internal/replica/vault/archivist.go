@@ -26,6 +26,8 @@ type ArchivingReplica interface {
 	Pins() (_ archiving.State, ok bool)
 	CommitPins(c archiving.Command, done func(error))
 	Listing() *raftgroup.Listing
+	// Indexed is the size of the index of references, which is in no Listing and never leaves.
+	Indexed() int64
 	// Owed gives the test of whether a link has yet to deliver some of a file. That stays on the disks, since a link must not depend on a store.
 	Owed() func(name string) bool
 }

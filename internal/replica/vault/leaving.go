@@ -16,7 +16,7 @@ import (
 )
 
 // A bounded disk is shared out in sixteenths. The snapshot's files may take 10, and once they do, files leave until they take 9.
-// The cache has 2 at most. The rest is for the log, the snapshot itself, merges, and what is written while files leave.
+// The cache has 2 at most, and package replica shares out the rest.
 const (
 	leaveAbove, leaveTo, overAbove = 10, 9, 12
 	// mostCached is enough for some thousand rows of statements. The cache's index then takes about 4 MB of memory.
@@ -118,7 +118,7 @@ func (a *archivist) verify(v *View, b *batch) (err error) {
 
 // plan picks the oldest files that the vault has, if the disk has too many. Otherwise it gives nil.
 func (a *archivist) plan(v *View, listing *raftgroup.Listing, pins *archiving.State) (*batch, error) {
-	kept := listing.Kept
+	kept := listing.Kept + a.pins.Indexed()
 	if !Crowded(kept, a.Archive.Disk) {
 		return nil, nil
 	}
