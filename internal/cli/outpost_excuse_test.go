@@ -36,13 +36,15 @@ func TestARestoreWaitsForANewcomerUntilAnOperatorExcusesIt(t *testing.T) {
 	// Earth has promised, so its final history stands still. On a busy machine Mars's entries can overtake its ballot.
 	// The opening is then final, and so is beyond doubt.
 	const beforeTheOpening = 3 // two openings and the deposit
-	left := 2
+	left := 0
 	if o.led(0).FinalPosition <= beforeTheOpening {
 		o.awaitOutput(pay+"2s", exitUnsettled, "being restored")
 		o.payTheKnownAccountOnly()
 		left = 1
 	} else {
 		t.Log("the opening became final before Earth promised")
+		o.run(pay+"2m", 0, "")
+		o.run("pay --file sheet.csv --run lunch --json --timeout 2m", 0, `"new":2,`)
 	}
 	o.run("outpost excuse earth --at mars --yes", 1, "a restore waits for every other")
 	o.run("outpost excuse vesta --at earth --yes", 1, "no restore of this outpost")
