@@ -66,7 +66,7 @@ The resumed `verify` grew, and that was not traced. The p99s mostly show the mac
 ## Limits
 
 - An archived table is never merged, so keys from long ago leave more tables to search.
-- The index of references is in no snapshot, so it neither leaves nor counts in `kept_bytes`. A rebuilt replica reads all archived details once to make it.
+- The index of references is in no snapshot, so it never leaves. A rebuilt replica reads all archived details once to make it.
 - A read that needs more pages than the cache has never ends, and fails after a minute. The least cache is 2 GiB, or 16 MiB while the disk is nearly full. A smaller page of rows then works.
 - Files never come back, and nothing is ever deleted from an archive.
 - `backup create` reads every archived file again each time, and `backup compare` copies them all.
@@ -94,4 +94,36 @@ the parcels that had been made when it first saw that file. So a blackout's deta
 A destination that is restored can still ask for parcels that have left, and those then come through the cache. The same storm then never ended for another reason. A feed's page with late details needed more than the cache held, so each try evicted what the last had fetched. Asking one replica only, or for 100 rows in place of 500, didn't help.
 A feed with details now halves a page that misses archived data, down to one row. Halving only for a reader that is owed details was not enough. The model that fixed these two had no second reader.
 
-Not tried: real processes beside the last release, a retired or moved outpost, the lock's cost to a catch-up, and the cause of the slow resumed `verify`.
+## A second review
+
+A third model did this, on real processes and four cores. Its figures are rough, and from one run each.
+
+One network was founded by 09e19816, and Mars made 18 million payments there. Mars was then upgraded and bounded in the dark, had a replica wiped, and was restored from its vault while Ceres still ran the old release.
+The old Ceres was then restored from its peers, over Mars's link alone, which stayed 90 to 100% busy with archived segments. A newcomer took 24 million entries from a copy of Mars's vault, once Ceres had been upgraded.
+About 1,200 old keys were sent again after each step and gave their first ids, and `verify` passed.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| **Retries of old keys closed the leader and a follower,** and moved the lead | They warmed an archived table's filters. The store then loaded those in the background, and took the miss for its own failure. Every replica applies the same retries, so by reading, all would have stayed closed with no store in reach | A filter or a chapter that is cold stays on disk. `keys.TestRetriesOfArchivedKeysDoNotFailTheStore` failed first |
+| The folder passed its bound | The log's sizes didn't follow the bound | They do, below 16 GiB |
+| By reading, a real network could pass its bound by far more | Shards, sheaves and relayed parcels went only by the disk's free space, and may take 18 GiB with one link. The index of references was not counted | The links borrow only what the bound leaves, and the index counts as kept. Only the arithmetic has a test |
+| **No details left in a blackout,** however old, if the leader or the bound was new | The watch above could only wait for all parcels so far | The log's index says which file has each destination's first undelivered record, so the watch is gone. `sim.TestOnlyDeliveredDetailsLeaveInABlackout` failed first, and now exactly the 136 delivered files of 188 leave |
+
+The benchmark above, with its bound of 134 MB:
+
+| MB, at 3 and at 9 million payments | Before | After |
+|---|---|---|
+| The data folder | 139; 137 | 94; 94 |
+| The log | 59; 52 | 13; 13 |
+| The most that a look every 2 s found, outside the bulk loads and the wait after them | Not taken | 121 |
+| The most in a bulk load, at 300,000 payments a second | 236 | 221 |
+
+**A bulk load still outruns a small bound,** since a file leaves only after the vault's next snapshot and a reading back, which take 10 to 40 s. At 4,000 payments a second with details, that is 20 MB.
+The resumed `verify` took 3.8 s before and 0.08 s after. That was not traced.
+
+The halving of a feed's page is right: a try changes nothing, and a short page never means the end. The narrowed known-issue test for captures is sound, since the case that it dropped now has a passing test.
+
+Left: spare files of the log keep their size when a bound is added later, which is at most 256 MiB. A merge that begins between a snapshot's cut and a table's leaving would still close one replica once.
+Once, a full file of details had not left 40 s after its load, and the network was deleted before that was traced. In two more tries such files left within 40 s.
+
+Not tried: a moved outpost, a bound of 16 GiB, and the lock's cost to a catch-up.

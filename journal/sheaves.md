@@ -191,3 +191,9 @@ The reference cases of the first two, and the other three relay cases, were not 
 - A link with a quarter of its stated rate takes 1.16, against a target of 1.12.
 - A sheaf is usable only when it is whole, so at 60x Mars decodes and takes in the lesser link's half after the link has finished.
 - A link of 250 kbit/s whose live entries take 82% of it stays overloaded, since its small groups need wide margins. That backlog takes 1.3 times its floor.
+
+## On real processes, with a restore and an upgrade
+
+A third model ran this once, on three outposts that 09e19816 had founded. With Mars dark and Ceres still on that release, Earth's 6 million payments made no sheaf. Ceres made one once it was upgraded, in the same blackout.
+Mars came back to 12 million entries, of which Ceres lacked the last 3. While Mars held parity, its leader was killed, and Earth was restored from a backup that lacked those 3 million.
+Earth then used their numbers again for 6 million more, in a second blackout with another sheaf, and its leader was killed in that catch-up. All three histories verified and were alike, and just the 3 million were lost.
