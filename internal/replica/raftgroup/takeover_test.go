@@ -298,6 +298,21 @@ func TestTheOtherSurvivorFollowsAnAbort(t *testing.T) {
 	})
 }
 
+// The source last heard its partner with the ticket of the aborted attempt, and must not pair with that.
+func TestATakeoverStraightAfterAnAbortSucceeds(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.halfway()
+		h.mute(h.a2, h.a1)
+		h.must(h.takeOver(abort, h.a...))
+		h.order(h.a1, plain, h.a...)
+		h.awaitPhase(h.a1, takeover.Left)
+		h.sim.Run(100 * ms)
+		h.drop = nil
+		h.mustTakeOver(h.a...)
+		h.require(len(h.vault.Claims) == 1, "the vault has %v", h.vault.Claims)
+	})
+}
+
 // ABORT_BEFORE_VOTING.
 func TestASurvivorThatHasVotedCannotAbort(t *testing.T) {
 	inHalves(t, func(h *halves) {
