@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -55,34 +56,66 @@ func (qs *Queries) ScanDetails(first, end int64, visit func(page int64, d *entry
 // until it has examinedRows matches. left is the listed pages that it has not come to.
 func (qs *Queries) FindDetails(pages []int64, rest int64, match func(*entry.Details) bool) (_ []Row, left []int64, err error) {
 	at := qs.current()
-	finder := at.details.Finder()
-	defer finder.Close()
-	var tails []detaillog.Page
 	var matches []matched
-	end := rest
 	if rest >= 0 {
-		tails, end, err = finder.Tails()
+		matches, err = at.searchNewest(rest, match)
 	}
-	search := func(n int64) {
-		var page *detaillog.Page
-		if page, err = finder.Page(n); err == nil {
-			matches = at.appendMatches(matches, page, match)
-		}
-	}
-	for i := len(tails) - 1; i >= 0 && err == nil; i-- {
-		matches = at.appendMatches(matches, &tails[i], match)
-	}
-	for n := end - 1; n >= rest && err == nil; n-- {
-		search(n)
-	}
-	for ; len(pages) > 0 && len(matches) < examinedRows && err == nil; pages = pages[1:] {
-		search(pages[0])
+	if err == nil {
+		matches, left, err = at.searchPages(matches, pages, examinedRows, match)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	rows, err := at.rowsOf(matches)
-	return rows, pages, cmp.Or(err, qs.markCleared(at, rows))
+	return rows, left, cmp.Or(err, qs.markCleared(at, rows))
+}
+
+// searchNewest looks among the details that have no full page yet, and in all pages from one on.
+func (m *moment) searchNewest(from int64, match func(*entry.Details) bool) (matches []matched, _ error) {
+	finder := m.details.Finder()
+	defer finder.Close()
+	tails, end, err := finder.Tails()
+	if err != nil {
+		return nil, err
+	}
+	for i := range slices.Backward(tails) {
+		matches = m.appendMatches(matches, &tails[i], match)
+	}
+	var pages []int64
+	for n := end - 1; n >= from; n-- {
+		pages = append(pages, n)
+	}
+	matches, _, err = m.searchPages(matches, pages, math.MaxInt, match)
+	return matches, err
+}
+
+// A search reads pages in parts of partPages, which is what the index names for one candidate, and up to partsAtOnce side by side.
+const partPages, partsAtOnce = 4, 16
+
+// searchPages adds the pages' matches until there are enough, and gives the pages that it has not come to.
+func (m *moment) searchPages(matches []matched, pages []int64, enough int, match func(*entry.Details) bool) (_ []matched, left []int64, _ error) {
+	for len(pages) > 0 && len(matches) < enough {
+		parts := slices.Collect(slices.Chunk(pages[:min(len(pages), partsAtOnce*partPages)], partPages))
+		found, errs := make([][]matched, len(parts)), make([]error, len(parts))
+		m.view.Parallel(len(parts), func(i int) {
+			finder := m.details.Finder()
+			defer finder.Close()
+			for _, n := range parts[i] {
+				page, err := finder.Page(n)
+				if errs[i] = err; err != nil {
+					return
+				}
+				found[i] = m.appendMatches(found[i], page, match)
+			}
+		})
+		for i := 0; i < len(parts) && len(matches) < enough; i++ {
+			if errs[i] != nil {
+				return nil, nil, errs[i]
+			}
+			matches, pages = append(matches, found[i]...), pages[len(parts[i]):]
+		}
+	}
+	return matches, pages, nil
 }
 
 // matched is a record that a search wants, with the number of its entry.
