@@ -88,7 +88,7 @@ Another model reviewed this. Its labels are model-labelled.
 | Thousand a second, with `--batch 1 --payments 1000000` | 95, 97, 77 | **50, 63, 67** |
 | CPU that the host withheld from both, s | 6, 4, 36 | 130, 39, 20 |
 
-Batches lose nothing that shows, and memory is the same. Single payments lose 19% between the two runs with like withholding, and a third at the medians. That is more than the microsecond above explains, and was not traced.
+Batches lose nothing that shows, and memory is the same. Single payments lose 19% between the two runs with like withholding, and a third at the medians. That is more than the microsecond above explains, and was [traced later](single-payments.md).
 The suspects are the log's commands, which are twice as long, and the page that the apply loop writes after every 25 records. Holders, gateways and banks make no such records, but no benchmark pays as they do.
 
 Reading found no way round `oneIsEnough`, and none to use an approval twice or to confuse the tally's two counts. Not tried: a restore with a cold trail on real processes, and a restore from a copy in format 6 after the rule was turned on.

@@ -158,7 +158,7 @@ These held, on real processes:
 One thing is weaker than it was. A token whose connections are not read keeps 16 woken reads on each, where it kept one, within its own share.
 
 A storm once saw a sound payment get a 400 that was not Meridian's, just as paused replicas resumed. We did not reproduce that. We did find that net/http answers 400 if its wait for headers ends in the middle of a line, and such a connection is now closed.
-That wait is 10 s and the pause was 0.4, so this may not be the cause.
+That wait is 10 s and the pause was 0.4, but [a new connection explains that](single-payments.md#a-400-for-a-sound-payment).
 
 Over HTTP/2, a request that declared thousands of trailers counted as less than it took until its 431 had been sent, and a caller that read nothing could hold that up. Such a request now ends its connection
 (`front.TestTooManyDeclaredTrailersEndAnHTTP2ConnectionThatIsNotRead`).

@@ -1,4 +1,4 @@
-# Single payments, and two false alarms
+# Single payments: the trail, reconnecting holders, and a 400
 
 A model did this work and wrote it up. Unless they are called rough, timings were taken in turns on 32 quiet cores.
 
@@ -24,7 +24,7 @@ That is over the 8 MiB a second up to which the log [fills its next segment](raf
 |---|---|
 | Leave a single payment's fields out of the trail, as a batch's rows are | It is the fourth row above. A refused payment makes no entry, so nothing would say what it was |
 | One record for all of a token's payments in a command | Not built. A record would no longer be a call, and would have no request either |
-| **The log has the row once, and the record keeps that row** | Chosen. A reader turns the row back into the request, so an auditor sees the same fields |
+| **The log has the row once, and the record keeps that row** | Chosen. A reader turns the row back into the request, so an auditor sees the same fields. A record takes 100 bytes in place of 148 |
 
 In the apply loop, `go test ./internal/ledger -bench 'Payments$/128' -acts` took 3.4 µs a payment against 1.9 with no record, with eight more allocations. With no copies it took 2.7, with one more. Those are single rough runs.
 

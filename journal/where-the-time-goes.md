@@ -226,5 +226,5 @@ Three more pairs then ran on a quiet host, which withheld under 3 s from each ru
 | Payments' p99 while 10,000 holders on TLS reconnect, ms | 84, 45, 37 | 152, 174, 112 |
 
 Before the trail, net/http had 96 thousand single payments against 110, and the same median. The benchmarks pay with an operator's token, so each request now makes a record, which a holder's or a gateway's doesn't.
-One rough local pair gave 88 thousand against 128. Its profile was flat: describing the request took 4% of the leader's CPU, and no other new function stood out. The cause is not established, and a gateway's payments were not timed.
+One rough local pair gave 88 thousand against 128. Its profile was flat: describing the request took 4% of the leader's CPU, and no other new function stood out. [A later entry](single-payments.md) has the causes, of this and of the reconnection.
 The 157 ms beside holders at the leader, from [one rough run](net-http.md#speed), did not recur.
