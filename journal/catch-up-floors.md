@@ -124,6 +124,47 @@ Each verified. They are rough, with `--outposts 4 --rate 50`, and their times sa
 
 We changed nothing for those.
 
+## The harder size, and what a change of leader costs
+
+The run with both ends' leaders killed took [1.33 times its floor](where-the-time-goes.md#the-harder-size-with-a-third-of-its-backlog), with 1.39 bytes on the link for each coded byte. That ratio doesn't show that anything was sent again:
+the link is always full, so it only restates the time. We put the run's parts into the link simulation one by one. Each row is one seed at the full rate, with five outposts and 4.2 bytes an entry.
+
+| Each row adds to the one before | Minutes | Wire over coded bytes | Live entries' p99, s |
+|---|---|---|---|
+| The brief's size | 151.3 | 1.11 | 52 |
+| 2,000 live payments a second | 157.5 | 1.13 | 52 |
+| An advice of 1.5 million accounts, and of 100,000 from minute 47 | 164.7 | 1.19 | 52 |
+| Mars's leader dies at minutes 35 and 80, and earth-1's at 55 | 166.8 | 1.20 | 34 |
+
+At a quarter of the rate, with two seeds, one death of the sender's leader cost up to 1.5 minutes, and one of the receiver's nothing. The cursor and the followers' own shards do their job, so we changed nothing.
+
+**The floor of this design at that load is about 1.16 times the benchmark's,** which counts neither live payments nor advices. A run of 303f2ccd with no kills then took 233 minutes, or 1.163 times its floor, with 1.21 bytes for each coded byte.
+New payments showed within 52 s at p99, and earth-1's leader changed once by itself. Finality at Mars stood still for one round trip from minute 100, and had made that up by minute 195. No replica of Mars dropped a shard, and we did not find which group was short.
+
+The first run's other 33 minutes were one such hole that closed at minute 236, and Mars's CPU after it. That run logged dropped shards, and its memory passed the ceiling, where every loan is called back.
+Shards then have 4 MiB to wait in, which is 0.27 s of the link at 60x and 16 s at real speed. A turn of the keeper took up to 0.18 s in a rough run. **We infer that this made the hole, but did not reproduce it,** and did not trace the late new payments.
+The least amounts use the whole budget, so more room there must be taken from another part.
+
+With that many accounts `/metrics` answered 500 at earth-1, since a recent advice repeated the whole one's series (mended in fa6cf123).
+
+## Slow acknowledgements on one machine
+
+`--payments 100000000` ran once in each of three ways on 32 cores, and was stopped after its catch-up, so none is verified. A script read every replica's metrics each 6 s, and timed a sync and a wake-up of its own.
+
+| | 09e19816 | b0e80910 | b0e80910, with all disks in memory |
+|---|---|---|---|
+| CPU withheld, s | 382 | 218 | 2 |
+| `ack_p99_ms` | 119 | 137 | 63 |
+| Minutes 54 to 60: payments over 16 ms at Mars; at earth-1 | 65%; 6% | 80%; 10% | 63%; 1% |
+| A sync's p99 then, ms | 9.6 | 7.4 | 0.8 |
+| A wake-up's p99 then; before any backlog, ms | 5.2; 0.9 | 5.3; 1.2 | 6.0; 1.2 |
+| The worst replica's share of that time in commands beyond 2 ms | Not reported | 15% | 11% |
+| Threads' time waiting for a core, over their time on one | 1.1 | 1.1 | 0.9 |
+
+**It is not the log's disk, and the apply loop is a small part.** With a sync under 1 ms, Mars was nearly as slow, while earth-1 answered in time on the same machine. Payments are slow only at an outpost that is working through a backlog.
+There a replica has six threads for about eight long computations, and the machine keeps each thread waiting about as long as it runs. On machines of 8 cores, 11 to 19% of Mars's payments took over 16 ms, and such commands took under 3% of the time.
+So the cause that remains is [the wait for a thread](tails.md#three-causes), which we did not trace again. A target of 20 needs priorities, or a slower catch-up. One run of each can't rank the two builds.
+
 ## What is left
 
 - The apply loop still goes account by account when a closing withdraws advices, and for a chunk's news to accounts with later credits or a withdrawn advice.

@@ -46,7 +46,7 @@ The last two rows are of the sender before the share of 9% and sheaves were adde
 | 484 million | 151.3 | 154.2 | 1.02 | 3.67 hours |
 | 100 million | 56.0 | 56.4 | 1.01 | 1.57 hours |
 
-The ledger's parcels take about 24 bytes a payment, so real ones should come sooner. A relay's index takes 40 bytes a parcel, and at most 1/64 of the 4 GiB that it may carry.
+The ledger's parcels take about 25 bytes a payment, so real ones should come sooner. A relay's index takes 40 bytes a parcel, and at most 1/64 of the 4 GiB that it may carry.
 
 ## Wrong guesses
 

@@ -84,3 +84,46 @@ These are single rough runs on three cores, of 100 mission minutes each. The cor
 | With references | 2,179 | 136 | 142 |
 
 The manual's 10 kbit/s for fixed traffic is fitted to these runs. Nothing was run with 20 million accounts, whose advices may take more.
+
+## At full size
+
+One run with 470 million payments had taken [177 minutes](where-the-time-goes.md#with-references), against 151 without references. A second run, of 7101746a on separate machines, had no change of leader and took about 154.
+**So most of that miss was the first run's hosts, or its five hand-overs.** The link simulation also gives 1.02 times the run without. The second run's profiles and the code still showed three faults.
+
+### Parcels were coded again for each run of parity
+
+A link reads a whole group to name it, again for its data, and again for each run of parity. For entries that is a copy. For parcels it decoded and coded up to 200,000 records, on the one loop that makes every link's shards.
+
+| In the second run | Making parcels, s of each 30 | Bytes on the link to Mars, of its rate |
+|---|---|---|
+| Mars's leader, minutes 23 to 113 | 16 to 20 | |
+| Earth-1's, minutes 116 to 146 | Up to 9 | 87% |
+| Minutes 146 to 176 | 13 | 82% |
+| Minutes 176 to 206 | 20 | 54% |
+
+| Option | Result |
+|---|---|
+| Keep the groups of a weave in memory | Up to 24 groups of 5.6 MB, where the budget has no room. Not built |
+| Keep made parcels on disk | A second copy of 650 MB, with its own limits and damage. Each record is still coded once. Not built |
+| **A parcel's body is the log's own pages** (8f0ffb8c) | 56 ns a record in place of 700 (`BenchmarkExcerpt`, rough, one core). By [the table of sizes](details.md#the-coding) a record takes 25.0 bytes in place of 23.9, which is 2 minutes of the link |
+
+Only a range's first and last pages are coded again. The last keeps its keys, so its bytes are the same whether the page was still open or has since grown.
+In a rough run with 50 million payments, making parcels was no longer among the 45 largest items of the links' and the intake's profile.
+
+### Parcels went first at the destination
+
+They follow the entries on the link. But the inbox gave them first, and they filled the room that groups of entries need. A Mars that is behind its link, as the first run's was, therefore put off finality for details.
+A large group of parcels now waits on disk while whole groups of entries do, except one in five minutes (b0e80910). In `TestADestinationThatIsBehindTakesEntriesInBeforeParcels`, 69% of the details had come before the last entries, and now under 25% do.
+A Mars that keeps pace gains nothing, and we have no real run of one that doesn't.
+
+### A search used one thread
+
+The benchmark draws invoice numbers from 9 million, so at full size one has about 23 matches at earth-1. Each costs four pages of details and a block to decode, and may cost a model to load, which took 1.8 ms of CPU.
+These are rough, from 10 million payments with the numbers cut to 400,000, on 7 cores. The builds ran in turns, and other work disturbed the last four runs of the second row.
+
+| `find_p99_ms` | One thread | Side by side |
+|---|---|---|
+| Only the entries (2090c764) | 20.5, 21.8, 20.9 | 20.3, 17.3, 20.4 |
+| The pages too (1daedd36) | 21.0, 28.1, 23.3 | **11.4, 13.7, 8.2** |
+
+Our guess had been the entries, and a profile then gave two thirds to the pages. That network is too young to load models, so **it doesn't show that the full size's 123 ms is now under 50.**
