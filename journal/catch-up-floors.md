@@ -161,7 +161,7 @@ With that many accounts `/metrics` answered 500 at earth-1, since a recent advic
 | The worst replica's share of that time in commands beyond 2 ms | Not reported | 15% | 11% |
 | Threads' time waiting for a core, over their time on one | 1.1 | 1.1 | 0.9 |
 
-**It is not the log's disk, and the apply loop is a small part.** With a sync under 1 ms, Mars was nearly as slow, while earth-1 answered in time on the same machine. Payments are slow only at an outpost that is working through a backlog.
+**It is not the log's disk, and the apply loop is a small part.** With a sync under 1 ms, Mars was nearly as slow, while earth-1 answered in time on the same machine. The slow payments are mostly at an outpost that is working through a backlog.
 There a replica has six threads for about eight long computations, and the machine keeps each thread waiting about as long as it runs. On machines of 8 cores, 11 to 19% of Mars's payments took over 16 ms, and such commands took under 3% of the time.
 So the cause that remains is [the wait for a thread](tails.md#three-causes), which we did not trace again. A target of 20 needs priorities, or a slower catch-up. One run of each can't rank the two builds.
 
