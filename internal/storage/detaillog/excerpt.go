@@ -26,8 +26,9 @@ func (r *Reader) Excerpt(dst []byte, source Source, low, high, newLow uint64, mo
 		case l.high > high: // it may once have been wanted whole, and must give the same bytes as then
 			coding, through, err = r.recode(source, l, bounds{low, high}, 0)
 		default:
-			if coding, err = r.codingOf(source, l); l.tailOf == nil { // more pages will most likely follow
-				dst = slices.Grow(dst, max(most+recodedBytes-len(dst), 0))
+			// Doubling makes less garbage than append does. It takes no more, since a link's queue counts only a body's length.
+			if coding, err = r.codingOf(source, l); cap(dst)-len(dst) < len(coding) {
+				dst = slices.Grow(dst, min(len(dst), max(most-len(dst), 0))+len(coding))
 			}
 		}
 		if before := len(dst); len(coding) > 0 {

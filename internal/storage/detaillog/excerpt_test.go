@@ -36,7 +36,9 @@ func TestAnExcerptHasJustItsRecordsAndKeepsItsBytesAsTheLogGrows(t *testing.T) {
 		if must(t, err); !slices.Equal(got, want) || len(body) > testExcerptBytes || through < wanted.high && len(body) < testExcerptBytes-4096 {
 			t.Fatalf("%v gave %d records up to %d in %d bytes, want %d", wanted, len(got), through, len(body), len(want))
 		}
-		early[wanted] = body
+		if early[wanted] = body; cap(body) > 3*len(body)+64 {
+			t.Fatalf("%d bytes keep %d in memory", len(body), cap(body))
+		}
 	}
 	for l.Due() {
 		_, err := l.Maintain()
