@@ -105,9 +105,10 @@ A link reads a whole group to name it, again for its data, and again for each ru
 |---|---|
 | Keep the groups of a weave in memory | Up to 24 groups of 5.6 MB, where the budget has no room. Not built |
 | Keep made parcels on disk | A second copy of 650 MB, with its own limits and damage. Each record is still coded once. Not built |
-| **A parcel's body is the log's own pages** (8f0ffb8c) | 56 ns a record in place of 700 (`BenchmarkExcerpt`, rough, one core). By [the table of sizes](details.md#the-coding) a record takes 25.0 bytes in place of 23.9, which is 2 minutes of the link |
+| **A parcel's body is the log's own pages** (8f0ffb8c) | 93, 104 and 97 ns a record, in place of 830, 1,121 and 918 (`BenchmarkExcerpt`, rough, in turns on a busy core). By [the table of sizes](details.md#the-coding) a record takes 25.0 bytes in place of 23.9, which is 2 minutes of the link |
 
 Only a range's first and last pages are coded again. The last keeps its keys, so its bytes are the same whether the page was still open or has since grown.
+Reserving a full body at the first whole page was a little quicker, but a small live parcel then kept 72 KiB that no queue counted.
 In a rough run with 50 million payments, making parcels was no longer among the 45 largest items of the links' and the intake's profile.
 
 ### Parcels went first at the destination
@@ -126,4 +127,20 @@ These are rough, from 10 million payments with the numbers cut to 400,000, on 7 
 | Only the entries (2090c764) | 20.5, 21.8, 20.9 | 20.3, 17.3, 20.4 |
 | The pages too (1daedd36) | 21.0, 28.1, 23.3 | **11.4, 13.7, 8.2** |
 
-Our guess had been the entries, and a profile then gave two thirds to the pages. That network is too young to load models, so **it doesn't show that the full size's 123 ms is now under 50.**
+Our guess had been the entries, and a profile then gave two thirds to the pages. That network is too young to load models, so it says little of the full size.
+
+### The run afterwards
+
+This is one verified run of 410c7d0a on such machines. It lacks the pages side by side, and still reserved full bodies. The run of 7101746a was not verified, and its times are read from its log.
+
+| | Target | e9f635b1 | 7101746a | 410c7d0a |
+|---|---|---|---|---|
+| The catch-up, minutes. Without references it would be about 147 | 1.06 times that | 177 | About 154 | 151.6 |
+| `details_s`, minutes | 222 | 264 | About 212 | 214 |
+| `credits_s`. It was 1,360 without | As without | 1,466 | | 1,399 |
+| Acknowledgements: median; p99, ms. They were 7.7; 40 without | As without | 14.7; 240 | | 6.2; 29 |
+| `find_p99_ms` | 50 | 123 | | **60** |
+| Largest replica, MiB | 512 | 503 | 499 | 511 |
+
+**The details came no sooner for the cheaper parcels.** We had expected 10 minutes, so the link's idle time had probably cost only extras. What the change saves is two thirds of a core at each sender.
+One run of each, on different hosts, can't say how much of the other gains is the code's. The 511 MiB were in the dark phase, and the reserved bodies are our suspect.
