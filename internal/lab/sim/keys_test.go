@@ -21,12 +21,18 @@ type admins struct {
 	inUse map[entry.Outpost]keyring.Card
 	// offered is the last generation that any replica was offered.
 	offered map[entry.Outpost]keyring.Generation
-	// told has the replicas that took the last step of the last rotation.
-	told map[entry.Outpost][]*Machine
+	// partial has the last rotation, until every replica has been given its last step.
+	partial map[entry.Outpost]partialRotation
+}
+
+// partialRotation has the replicas that took a rotation's last step, and the generation that the others were told to use.
+type partialRotation struct {
+	told   []*Machine
+	before keyring.Generation
 }
 
 func (w *World) admins() *admins {
-	return &admins{w, map[entry.Outpost]keyring.Card{}, map[entry.Outpost]keyring.Generation{}, map[entry.Outpost][]*Machine{}}
+	return &admins{w, map[entry.Outpost]keyring.Card{}, map[entry.Outpost]keyring.Generation{}, map[entry.Outpost]partialRotation{}}
 }
 
 func (m *Machine) give(grant *keyring.Grant) {
@@ -45,32 +51,36 @@ func (a *admins) offer(home entry.Outpost, now bool) *keyring.Grant {
 	for _, m := range a.Outposts[home] {
 		m.give(admin.Grant(card, a.inUse[home]))
 	}
+	delete(a.partial, home)
 	return admin.Grant(card, card)
 }
 
 func (a *admins) rotate(now bool, told ...*Machine) {
-	grant := a.offer(told[0].Home, now)
-	a.inUse[told[0].Home], a.told[told[0].Home] = grant.Card, told
+	home := told[0].Home
+	grant := a.offer(home, now)
+	if len(told) < len(a.Outposts[home]) {
+		a.partial[home] = partialRotation{told, a.inUse[home].Generation}
+	}
+	a.inUse[home] = grant.Card
 	var slots network.SlotSet
 	for _, m := range told {
 		m.give(grant)
 		slots |= 1 << m.Slot
 	}
 	to := check.Keys{InUse: uint32(grant.Card.Generation), Oldest: uint32(grant.Card.Oldest)}
-	a.Checker.Rotated(told[0].Home, to, slots, len(a.Outposts[told[0].Home]))
+	a.Checker.Rotated(home, to, slots, len(a.Outposts[home]))
 }
 
-// owed is the generation that an outpost must come to use. That is its last rotation's, unless every replica
-// that took its last step has been removed. Then it is the newest that any of the others was given or has heard of.
-func (a *admins) owed(home entry.Outpost) (newest keyring.Generation) {
-	all := a.Outposts[home]
-	if slices.ContainsFunc(a.told[home], func(m *Machine) bool { return slices.Contains(all, m) }) {
-		return a.inUse[home].Generation
+// owed is the generation that an outpost must come to use. That is its last rotation's, unless every
+// replica that took its last step was removed before any other had heard of it. Then it is the one before.
+func (a *admins) owed(home entry.Outpost) keyring.Generation {
+	last := a.inUse[home].Generation
+	p, partial := a.partial[home]
+	knows := func(m *Machine) bool { return slices.Contains(p.told, m) || m.Replica.Keys().View().InUse == last }
+	if partial && !slices.ContainsFunc(a.Outposts[home], knows) {
+		return p.before
 	}
-	for _, m := range all {
-		newest = max(newest, m.Replica.Keys().View().InUse)
-	}
-	return newest
+	return last
 }
 
 // awaitOneKey waits until each link opens under one key alone, which the newest generations of its ends make.
