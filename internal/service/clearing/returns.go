@@ -160,7 +160,7 @@ func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []
 			}
 		}
 		if search.Page == "" {
-			blind = blindSpots{page.DetailsAwaited, page.DetailsLost}.from(t.From)
+			blind = blindSpots{page.DetailsAwaited, page.DetailsLost, slices.Contains(page.DetailsLost, o.Name)}.from(t.From)
 		}
 		search.Page = page.NextPage
 	}

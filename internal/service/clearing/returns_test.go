@@ -174,6 +174,21 @@ func TestAReturnIsNotMadeOfACreditThatMayHaveAnUnseenTwin(t *testing.T) {
 	}
 }
 
+// The bank may have read the details of another payee's credit, which the restore of its own outpost has made pending again.
+func TestAReturnNeedsItsPayeeWhileARestoredOutpostAwaitsDetails(t *testing.T) {
+	giving := func(accounts string) []string {
+		return []string{"</TxInf>", "<OrgnlTxRef><DbtrAcct><Id><Othr><Id>earth:1</Id></Othr></Id></DbtrAcct>" + accounts + "</OrgnlTxRef></TxInf>"}
+	}
+	restored := func(awaited ...string) *credited {
+		c := newCredited("earth-3")
+		c.credits[0].From, c.awaited, c.lost = "earth:1", awaited, []string{"mars"}
+		return c
+	}
+	restored("earth").want(t, "PDNG match_in_doubt", giving("")...)
+	restored("earth").want(t, "ACSC mars-100", giving("<CdtrAcct><Id><Othr><Id>mars:2</Id></Othr></Id></CdtrAcct>")...)
+	restored().want(t, "ACSC mars-100", giving("")...)
+}
+
 func TestAReturnSeesATwinWhoseDetailsArriveMeanwhile(t *testing.T) {
 	c := newCredited("mars-7")
 	c.awaited, c.arriving = []string{"earth"}, newCredited("earth-3").credits

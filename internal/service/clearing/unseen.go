@@ -11,13 +11,18 @@ import (
 )
 
 // blindSpots names the outposts from which some credits' details are awaited, or may be lost. A search can't see those credits.
-type blindSpots struct{ awaited, lost []string }
+type blindSpots struct {
+	awaited, lost []string
+	// restored says that this outpost has been, so a bank may have read the awaited details before.
+	restored bool
+}
 
 // from keeps only a payer's home, unless the payer is "".
 func (b blindSpots) from(payer string) blindSpots {
 	home, _, _ := strings.Cut(payer, ":")
 	other := func(outpost string) bool { return payer != "" && !strings.EqualFold(outpost, home) }
-	return blindSpots{slices.DeleteFunc(slices.Clone(b.awaited), other), slices.DeleteFunc(slices.Clone(b.lost), other)}
+	b.awaited, b.lost = slices.DeleteFunc(slices.Clone(b.awaited), other), slices.DeleteFunc(slices.Clone(b.lost), other)
+	return b
 }
 
 // unseen is an account's credits that lack their details. whole is false if the account has too many entries to tell.
@@ -34,11 +39,13 @@ func (o *Outpost) returnSole(ctx context.Context, t *iso20022.Transaction, found
 	doubt := func(format string, args ...any) (*api.Answer, error) {
 		return invalid(ReasonMatchInDoubt, "%s has those references, but %s; %s", found.Id, fmt.Sprintf(format, args...), advice), nil
 	}
-	// Some details are nearly always on their way, and no bank has read those here. So they hold up only their own payee's returns.
+	// Some details are nearly always on their way, and but for a restore no bank has read those here. So they hold up only their own payee's returns.
 	switch others, read := o.unseen[found.To]; {
 	case len(blind.lost) == 0 && len(blind.awaited) == 0:
 	case len(blind.lost) > 0 && t.To == "":
 		return doubt("some details from %s may be lost, and no OrgnlTxRef/CdtrAcct names the payee", strings.Join(blind.lost, ", "))
+	case blind.restored && t.To == "":
+		return doubt("this outpost was restored and awaits details from %s, and no OrgnlTxRef/CdtrAcct names the payee", strings.Join(blind.awaited, ", "))
 	case !read:
 		if err := o.readUnseen(ctx, found.To); err != nil {
 			return nil, err
