@@ -48,7 +48,7 @@ type Vault struct {
 	// promised has, by lineage, the last index that a replica has said the vault to have. harmed says that a test has damaged it.
 	promised map[uint64]uint64
 	harmed   bool
-	// lostLog says that the damage has deleted a log object.
+	// lostLog says that the damage has deleted a log object that was the newest.
 	lostLog bool
 	// onPut, if set, is called when a replica has stored an object.
 	onPut func(name string)
@@ -219,11 +219,12 @@ func (v *Vault) Damage(name string, random *rand.Rand) {
 		_ = v.Put(name, data)
 	} else {
 		_ = v.Delete(name)
-		v.lostLog = v.lostLog || strings.Contains(name, "/log/")
+		isNewer := func(other string) bool { return path.Base(other) > path.Base(name) }
+		v.lostLog = v.lostLog || strings.Contains(name, "/log/") && !slices.ContainsFunc(v.Objects("log"), isNewer)
 	}
 }
 
-// mayLookEmptied reports whether damage has deleted some of the log, and no snapshot shows that the log ever went on.
+// mayLookEmptied reports whether damage has deleted the end of the log, and no snapshot shows that the log ever went on.
 func (v *Vault) mayLookEmptied() bool {
 	return v.lostLog && !slices.ContainsFunc(v.Objects("snapshots"), func(name string) bool {
 		var lineage, upload, index uint64
