@@ -101,17 +101,45 @@ A whole run of 17dd6899 then took 1,968 s and 863 core-minutes, with a few other
 Five seeds of `TestRandomBanks` failed `exactly-once` through a fault in the simulator's client. When a bank's freeze was refused because a shop had closed the account, it told the checker of the previous entry again.
 It now expects that refusal, and every seed passes. [A second model narrowed that change](scheme.md#a-second-reading-of-the-banks-checks).
 
-These seeds are still open. None has been changed or skipped. Run one with `go test -tags long ./internal/lab/sim -run 'NAME$/^SEED$'`.
+These seeds failed too, and all pass now. None has been changed or skipped. Run one with `go test -tags long ./internal/lab/sim -run 'NAME$/^SEED$'`.
 
 | Test | Seeds | Finding | What is known |
 |---|---|---|---|
-| `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | Fixed. The simulator told the checker of unasked entries only in worlds with shops, dates, choices or a changed roster. The two runs had lost 21 and 18 closes and assignments from below those positions. Told of them, the checker passes the same runs, and now also requires an excuse for each such loss. No second model has read that change |
+| `TestRandomBanksThroughRestores` | 8, 23 | `growth`: a final position fell by 10 or 11 across a restore | Fixed. The simulator told the checker of unasked entries only in worlds with shops, dates, choices or a changed roster. The two runs had lost 21 and 18 closes and assignments from below those positions. Told of them, the checker passes the same runs, and now also requires an excuse for each such loss. A second model has read that change |
 | `TestRandomCoversWithCreditOnArrival` | 2 | `spendable`: an account spent money that was not final, advised or cleared | Fixed. [The checker was wrong](bugs/checker-parts-advised-and-arrived.md): the debit spent both an arrived credit and a lost one that an advice had counted |
-| `TestRandomUpkeep` | 2 | Old keys never ended, after an outpost had retired | **Untraced.** Receipts changed how a leaver's keys end |
+| `TestRandomUpkeep` | 2 | Old keys never ended, after an outpost had retired | Fixed. The test was wrong: a rotation's last step had reached only one replica, which the storm then removed, so no other could learn of it |
 
 Fresh seeds on 6cf6dc3d, from 27011000, found two more faults in the tests. A model traced both.
 
 | Test | Finding | Cause | Change |
 |---|---|---|---|
-| `TestFailingVaults/27011146` | An outpost never served again | The storm deleted its vault's only log object, when the only snapshot was the genesis, and then restarted every replica. Such a vault says nothing of the disks, so the outpost [waits for a vouch](../docs/vault.md#old-disks), and its alarm asked for one | The storm's operator gives that vouch. It does so only if damage deleted a log object, no later snapshot exists and the alarm asks. The same run then keeps every promise |
+| `TestFailingVaults/27011146` | An outpost never served again | The storm deleted its vault's only log object, when the only snapshot was the genesis, and then restarted every replica. Such a vault says nothing of the disks, so the outpost [waits for a vouch](../docs/vault.md#old-disks), and its alarm asked for one | The storm's operator gives that vouch. It does so only if damage deleted the newest log object, no later snapshot exists and the alarm asks. The same run then keeps every promise |
 | `TestRandomRestoresWithColdFiles/27011000` | A "healthy" vault was refused | The test kept 8 KiB of log for the vault, where production keeps 256 MiB. Its vaults therefore had gaps every second or so, and an outpost was lost 0.15 s after one. The restore named the gap, as it should | It keeps 4 MiB, as `TestRandomRestoresFromVaults` always has, and requires all that it did. That changes its runs |
+
+### A second reading of the last changes
+
+A model that wrote none of them read the product's changes from 6cf6dc3d to 1daedd36, and the changed checks below. The verdicts are model-labelled.
+
+| Changed check | Verdict |
+|---|---|
+| The generation of keys that a storm expects | **Looser, and tightened.** For an outpost that had never rotated it took whatever the replicas used, so using a key that was only offered would have passed it. It now wants the last rotation's, or the one before if the only replica that knew was removed |
+| The vouch for an emptied vault | **Looser, and tightened.** Any deleted log object excused the alarm. Now only the newest does |
+| 4 MiB of log in `TestRandomRestoresWithColdFiles` | It requires all that it did, and 8 KiB broke its own premise of a healthy vault. It no longer meets cold files together with gaps in a vault's log |
+| The banks' feed checker, and the excuse for a freeze | Narrower than before. A feed may still lack the key of a payment from a reopened account to its earlier heir |
+| The list of limits | As strict. It compares the same two sets, and the changelog names no such test |
+| The verifier's limit of a closed account | Right: it skips only what the API no longer shows. It takes the outpost's word that the account is closed |
+
+**One wrong answer was found, by reading.** A return by reference ignored the pending details of other payees, since no bank could have read those. After a restore of the payee's own outpost a bank can have.
+A return that named its payer and no payee could then be made of a twin that paid another account. It now gets `match_in_doubt`. A stand-in outpost shows that, and real processes were not tried.
+
+On real processes, built at fa6cf123, a network that 09e19816 had begun was upgraded. It then took 112,000 payments, most of them with details that were random, repeated or of the greatest length.
+Every detail at the payer's home and at two payees' matched the sheet, as did searches with up to 28,000 matches, and an outpost that was no party found none. That held after:
+
+- a blackout, and then a kill of both leaders, which probably came after the catch-up;
+- a restore of the payer from an old backup, which lost the details of 9,001 further payments. Returns by reference were then refused or made as the manual says;
+- a restore of the payee from its peers alone, while two of the payer's replicas each had a flipped bit in a page of details. The scrub mended those before any parcel needed them.
+
+The trail showed 600 concurrent single payments with their own fields after every replica was killed, and the same records after a restore from the vault. Three records of a rotation outlasted a kill, but no kill fell between a record and its change.
+Not tried: an upgrade with an outpost dark, a backlog large enough to be sure that parcels yield to entries, and bounded disks.
+
+After one restart of a whole outpost, on three cores that also ran a compiler, the lead changed six times and nothing was committed for 16 s. That looks like leaders that sit out while they replay, and was not traced.
