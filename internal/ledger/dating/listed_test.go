@@ -71,3 +71,36 @@ func TestArrivalsAreListedAsTheyCouldBeSpent(t *testing.T) {
 	pass(time.Hour)
 	wantListed(t, arrivals, 6, 5, 4, 3, 2, 1)
 }
+
+// A credit has no time while the clock is in doubt, nor for a read that comes between a step's making it final and recording when.
+func TestACreditThatHasNoTimeYetIsTheLatestArrival(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	Converge(all)
+	earth.Pay(employer, worker, 1)
+	for _, o := range all {
+		o.Tick(time.Minute)
+	}
+	mars.Tick(time.Hour) // the light time
+	mars.Hear(all...)
+	earth.Pay(employer, worker, 2)
+	for _, o := range all {
+		o.Tick(time.Minute)
+	}
+	before := mars.BalanceOf(worker).Final
+	commit := func(s ledger.Step) {
+		s.Limit = 700
+		mars.Commit(ledger.WithDoubt(s.Command(mars.Writes, mars.Clock), true), nil)
+	}
+	commit(earth.Entries(mars.Summary().View.Count(Earth) + 1))
+	for _, o := range all {
+		if o != mars {
+			commit(o.Watermark())
+		}
+	}
+	for range 10 {
+		commit(ledger.Step{})
+	}
+	Want(t, "the final balance", mars.BalanceOf(worker).Final, before+2)
+	wantListed(t, func(limit int) (ledger.Page, error) { return mars.Arrivals(worker, limit) }, 2, 1)
+}

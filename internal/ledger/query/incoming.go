@@ -117,6 +117,7 @@ func (qs *Queries) Arrivals(id entry.Account, limit int) (Page, error) {
 		}
 	}
 	qs.DateCredits(rows, at.reading, 0)
+	qs.dateNewest(rows)
 	since := func(r *Row) entry.Time { return cmp.Or(r.SpendableBy, dueAt(r.Stamp, r.ReleaseAt())) }
 	slices.SortFunc(rows, func(a, b Row) int { return cmp.Or(cmp.Compare(since(&b), since(&a)), byDue(b, a)) })
 	rows = slices.CompactFunc(rows, func(a, b Row) bool { return a.ID() == b.ID() })

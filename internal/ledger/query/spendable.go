@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -52,6 +53,17 @@ func (qs *Queries) dateArrivals(rows []Row, now entry.Time) (_ calendar.View, la
 		lastRelease = now
 	}
 	return qs.dated.Calendar(), lastRelease
+}
+
+// dateNewest puts the credits that can be spent, and whose times are yet to be recorded, after all others.
+func (qs *Queries) dateNewest(rows []Row) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	for i := range rows {
+		if row := &rows[i]; row.SpendableBy == 0 && !row.Dated() && qs.streams.Spendable.Covers(row.Stamp) {
+			row.SpendableBy = math.MaxInt64
+		}
+	}
 }
 
 // wasFinalBefore reports whether a row is known to have been final here before a time.

@@ -120,6 +120,11 @@ func (r *Record) Undated(stream entry.Outpost, stamp entry.Stamp) bool {
 	})
 }
 
+// Covers reports whether the record began before a stamp. By then lacks that credit's time only until a step records it.
+func (r *Record) Covers(stamp entry.Stamp) bool {
+	return r.timelines != nil && r.timelines[0].start != 0 && r.timelines[0].start < stamp
+}
+
 // Apply implements part.State.
 func (*Record) Apply(part.Env, *struct{}) error {
 	return errors.New("the record of spendable credits takes no commands")
