@@ -1524,7 +1524,9 @@ type AccountFeedRequest struct {
 	// Also give the dated payments to the account while they wait for their release. They are marked, and come again once released.
 	Unreleased bool `protobuf:"varint,20,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
 	// Also fill the pages' `late_details`. Ask for them in every call, from the first.
-	LateDetails   bool `protobuf:"varint,50,opt,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
+	LateDetails bool `protobuf:"varint,50,opt,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
+	// Also fill the pages' `expired`. Only the account's home can. A cursor that began without this gets all earlier expiries too.
+	Expiries      bool `protobuf:"varint,60,opt,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1617,13 @@ func (x *AccountFeedRequest) GetLateDetails() bool {
 	return false
 }
 
+func (x *AccountFeedRequest) GetExpiries() bool {
+	if x != nil {
+		return x.Expiries
+	}
+	return false
+}
+
 type AccountFeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each entry comes once as "final", in order, and at most once before that while pending. A dated payment to the account comes only once it is released.
@@ -1627,7 +1636,10 @@ type AccountFeedPage struct {
 	TakenBack []*TakenBack `protobuf:"bytes,5,rep,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
 	// Credits that the feed gave earlier with their details "pending", and that now have them "present" or "lost".
 	// They are no new payments. Handle them after the entries.
-	LateDetails   []*Entry `protobuf:"bytes,50,rep,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
+	LateDetails []*Entry `protobuf:"bytes,50,rep,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
+	// Requests to pay that have expired with no answer. Each comes once, as soon as a call finds that the other account's home has been heard
+	// up to its time. After `taken_back` for either home they come again. Handle them after the entries.
+	Expired       []*Entry `protobuf:"bytes,60,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1712,13 @@ func (x *AccountFeedPage) GetTakenBack() []*TakenBack {
 func (x *AccountFeedPage) GetLateDetails() []*Entry {
 	if x != nil {
 		return x.LateDetails
+	}
+	return nil
+}
+
+func (x *AccountFeedPage) GetExpired() []*Entry {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -2773,7 +2792,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x13unreleased_left_out\x18\x14 \x01(\rR\x11unreleasedLeftOut\x12'\n" +
 	"\x0fdetails_pending\x182 \x01(\rR\x0edetailsPendingB\x10\n" +
 	"\x0e_opening_minorB\x10\n" +
-	"\x0e_closing_minor\"\x9b\x02\n" +
+	"\x0e_closing_minor\"\xb7\x02\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12!\n" +
 	"\fall_accounts\x18\x1e \x01(\bR\vallAccounts\x12\x16\n" +
@@ -2784,7 +2803,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
 	"unreleased\x18\x14 \x01(\bR\n" +
 	"unreleased\x12!\n" +
-	"\flate_details\x182 \x01(\bR\vlateDetails\"\x8f\x02\n" +
+	"\flate_details\x182 \x01(\bR\vlateDetails\x12\x1a\n" +
+	"\bexpiries\x18< \x01(\bR\bexpiries\"\xbd\x02\n" +
 	"\x0fAccountFeedPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
@@ -2792,7 +2812,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\x125\n" +
 	"\n" +
 	"taken_back\x18\x05 \x03(\v2\x16.meridian.v1.TakenBackR\ttakenBack\x125\n" +
-	"\flate_details\x182 \x03(\v2\x12.meridian.v1.EntryR\vlateDetails\"=\n" +
+	"\flate_details\x182 \x03(\v2\x12.meridian.v1.EntryR\vlateDetails\x12,\n" +
+	"\aexpired\x18< \x03(\v2\x12.meridian.v1.EntryR\aexpired\"=\n" +
 	"\tTakenBack\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd5\x01\n" +
@@ -2924,23 +2945,24 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	0,  // 33: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
 	14, // 34: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
 	0,  // 35: meridian.v1.AccountFeedPage.late_details:type_name -> meridian.v1.Entry
-	1,  // 36: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 37: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	27, // 38: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 39: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	3,  // 40: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
-	1,  // 41: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 42: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	25, // 43: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 44: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 45: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	29, // 46: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	0,  // 47: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	0,  // 36: meridian.v1.AccountFeedPage.expired:type_name -> meridian.v1.Entry
+	1,  // 37: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 38: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	27, // 39: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 40: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	3,  // 41: meridian.v1.HistoryPage.dates_in_doubt:type_name -> meridian.v1.DoubtSpan
+	1,  // 42: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 43: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	25, // 44: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 45: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 46: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	29, // 47: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	0,  // 48: meridian.v1.LookUpKeysResponse.Paid.entry:type_name -> meridian.v1.Entry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

@@ -74,7 +74,7 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 		next := proto.CloneOf(request)
 		next.Wait = nil // so that "now" is fixed by a cursor before any waiting
 		startFirst := func(page *api.AccountFeedPage, err error) bool {
-			if page.GetStartCursor() != "" && len(page.Entries) > 0 && !yield(&api.AccountFeedPage{Cursor: page.StartCursor, FinalPosition: page.FinalPosition}, nil) {
+			if page.GetStartCursor() != "" && len(page.Entries)+len(page.Expired) > 0 && !yield(&api.AccountFeedPage{Cursor: page.StartCursor, FinalPosition: page.FinalPosition}, nil) {
 				return false
 			}
 			return yield(page, err)
@@ -84,7 +84,7 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 			if page, err = c.GetAccountFeed(ctx, next); err != nil {
 				return nil, false, false, err
 			}
-			show = len(page.Entries) > 0 || len(page.TakenBack) > 0 || len(page.LateDetails) > 0 || next.Wait == nil
+			show = len(page.Entries) > 0 || len(page.TakenBack) > 0 || len(page.LateDetails) > 0 || len(page.Expired) > 0 || next.Wait == nil
 			next.Cursor, next.Since, next.Wait = page.Cursor, nil, durationpb.New(feedWait)
 			return page, show, false, nil
 		})

@@ -76,7 +76,7 @@ Another model, which wrote none of this, read it and tried it on real processes.
 These held: a leader killed during a pacs.008 of 30,000 and during a pacs.004 of 60, a restore from peers that lost keys and one answer, restores from the vault and from a last disk, an upgrade from 09e19816 with Mars dark, an expiry during a planned conjunction, an operator's freeze over a bank's, a sender that closes while it is paid, and the return of a dated payment.
 
 200 accounts put 4,000 requests before one holder. A limit for each bank or outpost would bound that, but would let ten accounts shut out the holder's real landlord, so it stays by pair. Only staff and banks open accounts.
-An expiry still makes no entry. A feed has the request's `expires_at`, and both homes give the outcome when asked. That and the flood are known issues, each with a test.
+The flood is [a known issue](#floods-from-many-accounts), with a test. Expiries were missing from feeds, which [now have them](#expiries-in-feeds).
 
 `Checker.FreezesUnrecorded` is sound. It waives only the match of a freeze with an answer, in worlds that had no freezes before, and the replay still enforces each freeze.
 The simulator's client had been let off `account_closed` for freezes in every world, and now is only in those with returns.
@@ -108,3 +108,34 @@ A model that wrote none of them read four changes. Each was looser than it had t
 | `banks/keys` is not read at a start once later files exist | A missing or short file that was still hot | It is read unless it is cold. A new test also reads keys that have left a bounded disk |
 
 Days and positions also held on real processes: banks made by 09e19816, a rolling upgrade with Mars dark, and then a restore from peers that lost a close. Closes and names are refused until the dark outpost has been heard.
+
+## Expiries in feeds
+
+A reader of a feed saw a request and its answer, but never that it had expired. A model chose among these, and built only the last.
+
+| Option | Cost |
+|---|---|
+| The sender's home writes an entry | A new kind in the codec, every export, restores and retirements, and a place in the replicated state for each outpost |
+| The feed repeats the request among its entries | It breaks "each entry exactly once as final" |
+| The feed finds expiries in the calendar, and gives them in a field of their own | One more calendar record for each request, so that a bank's feed need not look at each account. No command or answer changes |
+
+The cursor has a place for each outpost. With a single place, a dark Mars would hold up the expiry of a request between two accounts on Earth.
+A place moves only up to the time to which that outpost has been heard. Every request that expires before then is here by then, with any answer, so none can arrive behind the place.
+A restore can lose an answer, so `taken_back` moves that outpost's place back to the feed's start, and its expiries come again.
+
+A reader asks with `expiries`, as it does for late details. Each call then scans the calendar once for each outpost, which other feeds are spared. That cost has not been timed.
+Nothing wakes a waiting call for an expiry. The next call finds it, and a call waits 30 seconds at most.
+
+## Floods from many accounts
+
+This is still open. The ledger doesn't know who owns an account, so a flooder's next account looks just like a new landlord's. A model reasoned through these, and built none.
+
+| Option | Why not |
+|---|---|
+| List only 100 open requests | The flooder chooses the expiries, and so the order. The real request would be missing from the list, as would a firm's 101st invoice. That is a wrong answer in place of a nuisance |
+| List senders that the holder has paid first | It doesn't help a new landlord. Without an index of whom each account has paid, every page would also read the whole flood |
+| A limit of 100 for each bank or outpost, at the sender's home | Five accounts could then shut out all the others, for up to five years |
+| The same, but any account may have one request | Nobody is shut out, and 200 accounts send about 300 in place of 4,000. It still has no bound |
+
+Only the holder can tell the two apart. A fix would let it take requests only from senders that it names. That needs a new kind of entry, so that the choice reaches the senders' homes and outlasts restores.
+The sender's home would refuse the others, and the payer's home would leave out of its lists those that crossed the choice on a link. It also needs a call, a command, the console, and a rule in the checker.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,7 @@ type statementCommand struct {
 	Follow      bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
 	CursorFile  *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	LateDetails bool         `help:"With --follow, give a credit again in the state late_details once its pending details have come. The table always does."`
+	Expiries    bool         `help:"With --follow, give a request to pay again in the state expired once its time has passed with no answer. The table always does, unless you give --at for one account."`
 	Format      string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
 	Currency    currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
 	Limit       *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
@@ -103,6 +105,8 @@ func (c *statementCommand) checkFlags() error {
 		return usagef("--cursor-file needs --follow")
 	case c.LateDetails && !c.Follow:
 		return usagef("--late-details needs --follow")
+	case c.Expiries && !c.Follow:
+		return usagef("--expiries needs --follow")
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
@@ -275,6 +279,7 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
 	request := &api.AccountFeedRequest{Account: c.Account, AllAccounts: c.AllAccounts, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
 	request.LateDetails = c.LateDetails || out.text
+	request.Expiries = c.Expiries || out.text && (c.AllAccounts || c.At == "")
 	if c.CursorFile != nil {
 		var err error
 		if request.Cursor, err = c.readCursor(); err != nil {
@@ -289,7 +294,10 @@ func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client
 			for _, e := range page.LateDetails {
 				e.State = export.LateDetails
 			}
-			err = out.write(append(page.Entries, page.LateDetails...), page.TakenBack...)
+			for _, e := range page.Expired {
+				e.State = export.Expired
+			}
+			err = out.write(slices.Concat(page.Entries, page.LateDetails, page.Expired), page.TakenBack...)
 		}
 		if err == nil && c.CursorFile != nil {
 			err = c.saveCursor(env.Stdout, page.Cursor)

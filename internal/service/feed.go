@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/watch"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -24,6 +25,23 @@ type feedSource struct {
 	topic watch.Topic
 	start func(l *ledger.Queries, since ledger.Bound) ([]byte, error)
 	read  func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error)
+	// expiries says whose requests to pay the feed has.
+	expiries query.ExpiryFeed
+}
+
+// begin gives the cursor of a new feed.
+func (f *feedSource) begin(l *ledger.Queries, since ledger.Bound) ([]byte, error) {
+	cursor, err := f.start(l, since)
+	if err != nil || !f.expiries.Asked {
+		return cursor, err
+	}
+	return l.ExpiriesSince(since, cursor)
+}
+
+func (f *feedSource) next(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+	feed := f.expiries
+	feed.Limit, feed.Read = limit, func(cursor []byte) (ledger.Page, error) { return f.read(l, cursor, limit) }
+	return l.FollowExpiries(feed, cursor)
 }
 
 func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedSource, error) {
@@ -37,9 +55,12 @@ func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 				return l.FeedOfAllWithDetails(accounts, cursor, limit)
 			}
 			return l.FeedOfAll(accounts, cursor, limit)
-		}}, nil
+		}, query.ExpiryFeed{Accounts: accounts, Asked: in.Expiries}}, nil
 	}
 	account, err := s.readable(ctx, in.Account)
+	if err == nil && in.Expiries && account.Home() != s.home {
+		err = rpc.Problemf(api.ReasonWrongOutpost, "only its home, %s, knows which of an account's requests to pay have expired", s.net().Name(account.Home()))
+	}
 	return feedSource{s.feedLabel(account), watch.Account(account), (*ledger.Queries).FeedCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
 		if in.LateDetails {
 			return l.FeedWithDetails(account, cursor, limit, in.Unreleased)
@@ -47,7 +68,7 @@ func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 			return l.FeedWithUnreleased(account, cursor, limit)
 		}
 		return l.Feed(account, cursor, limit)
-	}}, err
+	}, query.ExpiryFeed{Account: account, Asked: in.Expiries}}, err
 }
 
 func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
@@ -69,14 +90,17 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				return ledger.Page{}, err
 			}
 			if at.place == nil {
-				if at.place, err = source.start(l, since); err != nil {
+				if at.place, err = source.begin(l, since); err != nil {
 					return ledger.Page{}, err
 				}
 				start = at.encode()
 			}
-			page, err := source.read(l, at.place, limit)
+			page, err := source.next(l, at.place, limit)
 			if err == nil && !in.LateDetails {
 				err = addDetails(ctx, l, page.Rows)
+			}
+			if err == nil && page.Expired != nil {
+				err = addDetails(ctx, l, page.Expired)
 			}
 			in.Cursor = cursor{label: at.label, place: page.Next}.encode()
 			return page, err
@@ -85,13 +109,14 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			at.place = page.Next
 		}
 		s.wakeAt(ctx, page.NextRelease)
-		return len(page.Rows) > 0 || len(page.LateDetails) > 0 || page.TakenBack != nil || page.More, err
+		return len(page.Rows) > 0 || len(page.LateDetails) > 0 || len(page.Expired) > 0 || page.TakenBack != nil || page.More, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{
 		Entries: s.entries(page.Rows), LateDetails: s.entries(page.LateDetails), Cursor: in.Cursor, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
+		Expired: s.entries(page.Expired),
 		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
 			return &api.TakenBack{Outpost: s.net().Name(id.Stream), Number: uint64(id.Number)}
 		}),

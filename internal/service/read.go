@@ -123,8 +123,8 @@ func measurePage(result any) (count int, bytes int64) {
 	var text int
 	switch page := result.(type) {
 	case ledger.Page:
-		if rows = page.Rows; page.LateDetails != nil {
-			rows = slices.Concat(rows, page.LateDetails)
+		if rows = page.Rows; page.LateDetails != nil || page.Expired != nil {
+			rows = slices.Concat(rows, page.LateDetails, page.Expired)
 		}
 	case ledger.BooksPage:
 		for i := range page.Accounts {

@@ -44,7 +44,7 @@ const (
 	RuleLinearizable Rule = "linearizable"    // calls at an outpost take effect in one order that agrees with time
 	RuleHold         Rule = "hold"            // held money is not spent, and a hold ends once: by its expiry, and for no more than its sum
 	RuleRefund       Rule = "refund"          // refunds and returns go back to their payment's payer, and together don't pass it
-	RuleRequest      Rule = "request"         // a request to pay moves no money, is answered once, in time and in full, and floods nobody
+	RuleRequest      Rule = "request"         // a request to pay moves no money, is answered once, in time and in full, floods nobody, and else comes once as expired in a feed
 	RuleClosed       Rule = "closed"          // a closed account only forwards its money, and its home takes no new payment to it
 	RuleName         Rule = "name"            // every outpost gives an account the name of its last rename
 	RuleLimit        Rule = "limit"           // no account pays more in a day than its limit, and its home shows the last that was set

@@ -108,11 +108,7 @@ func (b *bankClient) follow(l *ledger.Ledger, acknowledged check.Receipt) (err e
 	if b.Require(!errors.Is(err, ledger.ErrBadCursor), "a bank's cursor was refused: %v", err); err != nil {
 		return err
 	}
-	entries := make([]check.FeedEntry, len(page.Rows))
-	for i, row := range page.Rows {
-		entries[i] = check.FeedEntry{Entry: row.Entry, ID: row.ID(), Final: row.State == ledger.StateFinal, Key: row.Key}
-	}
-	b.Fed(page.TakenBack, entries)
+	b.Fed(page.TakenBack, feedEntries(page.Rows))
 	if b.cursor = page.Next; !page.More {
 		b.caughtUp = page.FinalPosition
 		b.CaughtUp(acknowledged)

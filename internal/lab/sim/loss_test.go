@@ -114,6 +114,9 @@ func beginLossesOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network,
 	w := NewWorld(t, sim, net)
 	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
 	w.shopping, w.scheming = v.Shops, v.Scheme
+	if v.Scheme {
+		w.followExpiries()
+	}
 	if v.Dated {
 		w.DatePayments()
 	}

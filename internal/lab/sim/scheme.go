@@ -15,6 +15,8 @@ type schemeLoad struct {
 	scheming bool
 	// asks are the requests to pay that have been accepted, oldest first.
 	asks []sale
+	// expiries are the feeds that follow them.
+	expiries []*expiryFeed
 }
 
 // alone makes a batch of one request. A freeze, an unfreeze or a return is a bank's two times in three, as its key decides, and else an operator's.

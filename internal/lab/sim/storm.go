@@ -62,6 +62,9 @@ func RunStormOn(t *testing.T, v Variant, sim *loop.Sim, net *network.Network, ex
 		w.AddVaults()
 	}
 	w.shopping, w.scheming, w.longTexts = v.Shops, v.Scheme, v.LongTexts
+	if v.Scheme {
+		w.followExpiries()
+	}
 	if v.Dated {
 		w.DatePayments()
 	}

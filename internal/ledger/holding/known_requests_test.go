@@ -8,30 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/holding"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
-	"meridian.example/meridian/internal/ledger/query"
 )
-
-func TestKnownIssueNoFeedShowsThatARequestHasExpired(t *testing.T) {
-	all := NewFoundedOutposts(t)
-	earth := all[Earth]
-	cursor, err := earth.FeedCursor(ledger.Bound{})
-	Must(t, err)
-	follow := func() int {
-		Converge(all)
-		page, err := earth.Feed(landlord, cursor, 100)
-		Must(t, err)
-		cursor = page.Next
-		return len(page.Rows)
-	}
-	id := earth.Request(ask(landlord, tenant, Day)).ID(Earth)
-	Want(t, "the feed has the request", follow() > 0, true)
-	for _, o := range all {
-		o.Tick(2 * Day)
-	}
-	rows := follow()
-	wantState(earth, id, query.RequestExpired)
-	knowntest.ExpectFailure(t, rows > 0, "the request has expired, and its sender's feed has nothing new")
-}
 
 func TestKnownIssueASenderWithManyAccountsCanFloodAHolder(t *testing.T) {
 	all := NewFoundedOutposts(t)

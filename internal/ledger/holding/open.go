@@ -11,6 +11,9 @@ import (
 // tickBits leaves room for an account's number above an expiry, which is then in ticks of 67 ms.
 const tickBits = 26
 
+// Ticks is above the tick of any time.
+const Ticks = 1 << (63 - tickBits)
+
 func placeOf(id entry.Account, until entry.Time) int64 {
 	return int64(id.Number())<<(63-tickBits) | int64(until)>>tickBits
 }

@@ -83,13 +83,24 @@ func Answer(q *request.Request, ask *entry.Entry, earlier Sequels, now entry.Tim
 }
 
 func requestRecord(id entry.Account, ask *entry.Entry) calendar.Record {
-	return calendar.Record{List: requests, Place: calendar.Place{At: placeOf(id, ask.Extras.Fields().Until), Stamp: ask.Stamp}, Stream: ask.From.Home()}
+	return calendar.Record{List: requests, Place: calendar.Place{At: placeOf(id, ask.Extras.Fields().Until), Stamp: ask.Stamp}, Stream: ask.From.Home(), Account: ask.To}
+}
+
+// everyAccount has each request that any account here has, so that a feed of many accounts finds their expiries in one place.
+const everyAccount entry.Account = 0
+
+// fileRequest lists a request for those of its accounts that are here.
+func (k *Keeper) fileRequest(ask *entry.Entry) {
+	for _, id := range []entry.Account{ask.From, ask.To} {
+		if id.Home() == k.Home {
+			k.Dated.File(requestRecord(id, ask))
+		}
+	}
+	k.Dated.File(requestRecord(everyAccount, ask))
 }
 
 func (k *Keeper) bookRequest(n entry.Number, ask *entry.Entry) {
-	if k.Dated.File(requestRecord(ask.From, ask)); ask.To.Home() == k.Home {
-		k.Dated.File(requestRecord(ask.To, ask))
-	}
+	k.fileRequest(ask)
 	lapses := max(ask.Extras.Fields().Until, ask.AcceptedAt.Add(countsFor))
 	at := calendar.Place{At: placeOf(pairOf(ask.From, ask.To), lapses), Stamp: ask.Stamp}
 	k.Dated.File(calendar.Record{List: byPair, Place: at, Stream: k.Home, Time: entry.Time(ask.From), Account: ask.To, Amount: entry.Amount(n)})
@@ -101,7 +112,7 @@ func (k *Keeper) bookRequest(n entry.Number, ask *entry.Entry) {
 // therefore check each against the stream. Such a record can only let a sender make one more request.
 func (k *Keeper) Hear(e *entry.Entry) {
 	if e.Kind == entry.Ask {
-		k.Dated.File(requestRecord(e.To, e))
+		k.fileRequest(e)
 	} else {
 		k.Dated.File(sequelRecord(answers, e))
 	}
@@ -112,9 +123,31 @@ func (r Records) Requests(id entry.Account, from entry.Time, after calendar.Plac
 	return r.unexpired(requests, id, from, after)
 }
 
-// Lists reports whether a record that Requests gave for an account is that of an entry.
+// Expiring lists the requests to pay of an own account, or of all if it is none, between two places such as ExpiryPlace gives.
+func (r Records) Expiring(id entry.Account, after, upTo calendar.Place) iter.Seq2[*calendar.Record, error] {
+	after.At, upTo.At = placeOf(id, 0)|after.At, placeOf(id, 0)|upTo.At
+	return r.Calendar.Scan(calendar.Query{List: requests, After: after, UpTo: upTo})
+}
+
+// ExpiryPlace is the place of a request's record among the expiries, which is the same for every account.
+func ExpiryPlace(record *calendar.Record) calendar.Place {
+	return calendar.Place{At: record.At % Ticks, Stamp: record.Stamp}
+}
+
+// BeforeExpiry is the place before the requests that expire in the tick of a time.
+func BeforeExpiry(t entry.Time) calendar.Place { return calendar.Place{At: placeOf(everyAccount, t)} }
+
+// OtherHome gives the outpost besides this one at which a record's request has an account, or else this one.
+func OtherHome(record *calendar.Record, home entry.Outpost) entry.Outpost {
+	if record.Stream != home {
+		return record.Stream
+	}
+	return record.Account.Home()
+}
+
+// Lists reports whether a record that Requests or Expiring gave for an account is that of an entry.
 func Lists(record *calendar.Record, id entry.Account, e *entry.Entry) bool {
-	return e.Kind == entry.Ask && (e.From == id || e.To == id) && *record == requestRecord(id, e)
+	return e.Kind == entry.Ask && (e.From == id || e.To == id || id == everyAccount) && *record == requestRecord(id, e)
 }
 
 // AnswerFromAfar gives the number of the entry by which the payer's outpost, which is another, has answered an own request to pay, or 0.

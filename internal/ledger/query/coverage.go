@@ -58,9 +58,8 @@ func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 	return c, err
 }
 
-// Coverage judges the entries accepted up to and including last. It holds for every read made after it.
-func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
-	summary := qs.Summary()
+// acceptedBefore gives for each outpost the time before which all the entries that it has accepted are held.
+func (qs *Queries) acceptedBefore(summary *Summary) ([]entry.Time, error) {
 	view := summary.View
 	heldBefore := make([]entry.Time, view.Streams())
 	for s := range entry.Outpost(view.Streams()) {
@@ -70,7 +69,7 @@ func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 		}
 		_, newest, err := view.Whole(s, view.Count(s)) // a restore would drop part of an atomic batch
 		if err != nil {
-			return Coverage{}, err
+			return nil, err
 		}
 		heard := summary.Heard[s]
 		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
@@ -80,7 +79,17 @@ func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
 			heldBefore[span.Stream] = min(heldBefore[span.Stream], span.From)
 		}
 	}
-	c := heldUpTo(last, summary.Roster.DateBounds(heldBefore))
+	return summary.Roster.DateBounds(heldBefore), nil
+}
+
+// Coverage judges the entries accepted up to and including last. It holds for every read made after it.
+func (qs *Queries) Coverage(last entry.Time) (Coverage, error) {
+	summary := qs.Summary()
+	heldBefore, err := qs.acceptedBefore(summary)
+	if err != nil {
+		return Coverage{}, err
+	}
+	view, c := summary.View, heldUpTo(last, heldBefore)
 	if len(c.Awaited) > 0 {
 		return c, nil
 	}

@@ -144,10 +144,12 @@ type Page struct {
 	UnreleasedLeftOut int
 	// NextRelease is set in an empty page of a feed away from the account's home or at a leaver, if the clock alone will bring it a dated credit.
 	NextRelease entry.Time
-	// More says that a feed of many accounts has yet to catch up, or that any feed has more LateDetails.
+	// More says that a feed of many accounts has yet to catch up, or that any feed has more LateDetails or expiries.
 	More bool
 	// LateDetails is set in a feed with details. It has rows that earlier pages gave with details pending, and whose details are now present or lost.
 	LateDetails []Row
+	// Expired is set by FollowExpiries. It has requests to pay whose time has passed with no answer.
+	Expired []Row
 	// TakenBack is set in a feed. For each stream that a restore has cut since the cursor was made, it has the first number that is void.
 	TakenBack     []entry.ID
 	FinalPosition entry.Position

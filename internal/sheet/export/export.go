@@ -37,6 +37,9 @@ const TakenBack = "taken_back"
 // LateDetails is the state of a feed's row that repeats an earlier one, to give the details that were pending then.
 const LateDetails = "late_details"
 
+// Expired is the state of a feed's row that repeats a request to pay, whose time has passed with no answer.
+const Expired = "expired"
+
 func (r *Row) kind() string {
 	switch r.State {
 	case TakenBack:

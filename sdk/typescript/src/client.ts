@@ -53,10 +53,10 @@ async function* followAccount(calls: Unary, init: AccountFeedInit, signal?: Abor
   request.wait = undefined; // so that "now" is fixed by a cursor before any waiting
   for (let page, first = true; (page = await nextPage(calls.getAccountFeed, request, signal)); first = false) {
     Object.assign(request, { cursor: page.cursor, since: undefined, wait: feedWait });
-    if (page.startCursor && page.entries.length > 0) {
+    if (page.startCursor && page.entries.length + page.expired.length > 0) {
       yield create(api.AccountFeedPageSchema, { cursor: page.startCursor, finalPosition: page.finalPosition });
     }
-    if (first || page.entries.length > 0 || page.takenBack.length > 0 || page.lateDetails.length > 0) yield page;
+    if (first || page.entries.length > 0 || page.takenBack.length > 0 || page.lateDetails.length > 0 || page.expired.length > 0) yield page;
   }
 }
 

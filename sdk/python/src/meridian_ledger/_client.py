@@ -86,9 +86,9 @@ class Client(Calls):
         while True:
             page = self._next_page(self.get_account_feed, request)
             first, request = request.wait is None, replace(request, cursor=page.cursor, since=None, wait=_FEED_WAIT)
-            if page.start_cursor and page.entries:
+            if page.start_cursor and (page.entries or page.expired):
                 yield m.AccountFeedPage(cursor=page.start_cursor, final_position=page.final_position)
-            if first or page.entries or page.taken_back or page.late_details:
+            if first or page.entries or page.taken_back or page.late_details or page.expired:
                 yield page
 
     def follow_history(self, request: m.HistoryRequest) -> Iterator[m.HistoryPage]:

@@ -36,6 +36,9 @@ class AccountFeedPage:
     late_details: list[Entry] = field(default_factory=list)
     """Credits that the feed gave earlier with their details "pending", and that now have them "present" or "lost".
     They are no new payments. Handle them after the entries."""
+    expired: list[Entry] = field(default_factory=list)
+    """Requests to pay that have expired with no answer. Each comes once, as soon as a call finds that the other account's home has been heard
+    up to its time. After `taken_back` for either home they come again. Handle them after the entries."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -57,6 +60,8 @@ class AccountFeedRequest:
     """Also give the dated payments to the account while they wait for their release. They are marked, and come again once released."""
     late_details: bool = False
     """Also fill the pages' `late_details`. Ask for them in every call, from the first."""
+    expiries: bool = False
+    """Also fill the pages' `expired`. Only the account's home can. A cursor that began without this gets all earlier expiries too."""
 
 
 @dataclass(kw_only=True, slots=True)
