@@ -18,7 +18,7 @@ We built each suspect with a switch, and timed them all in one call.
 | No trail at all | 97, 96, 97 | 53 | 0.9 | 3.4 |
 
 So the trail was the whole fall, and **most of its cost was bytes in the log.** The act repeated the request in protobuf beside the row that says the same, so a payment took about 130 bytes there in place of 40.
-That is over the 8 MiB a second up to which the log [fills its next segment](raft-log.md), so each sync may also have been slower. We did not time that apart.
+That is over the 8 MiB a second up to which the log [fills its next segment](raft-log.md), so each sync was slower too. The next table times that apart.
 
 | Option | |
 |---|---|
@@ -27,6 +27,24 @@ That is over the 8 MiB a second up to which the log [fills its next segment](raf
 | **The log has the row once, and the record keeps that row** | Chosen. A reader turns the row back into the request, so an auditor sees the same fields. A record takes 100 bytes in place of 148 |
 
 In the apply loop, `go test ./internal/ledger -bench 'Payments$/128' -acts` took 3.4 µs a payment against 1.9 with no record, with eight more allocations. With no copies it took 2.7, with one more. Those are single rough runs.
+
+A second call timed the chosen design, and then followed the limit to the commands in flight.
+
+| Build | Thousand a second | Commands, thousands |
+|---|---|---|
+| 09e19816 | 105, 107, 110 | |
+| The request still in the act | 80, 75, 79 | 3.6 |
+| The same, with the log's segments always filled | 86, 81, 85 | 3.6 |
+| The row in the record | 88, 82, 89 | 3.7 |
+| **And four commands in flight, if the next has 64 batches** | **98, 94, 94** | 5.2 |
+| Eight in place of four | 85, 95, 97 | 6.3 |
+| No trail, and two in flight | 98, 93, 95 | 3.8 |
+
+So a record still costs about 8%, and the further commands make that up. Below 64 waiting batches the pace is as it was.
+The rest of the gap to 09e19816 is [net/http's](net-http.md#the-trade): a payment takes 135 µs of the leader's CPU, of which the trail has about 6 and system calls about a fifth.
+
+`bench steady --duration 6s`, with five outposts and two commands in flight, had medians of 2.96, 3.44 and 2.84 ms against 2.65, 2.72 and 2.66. **That is 1.11 times, where the limit is 1.1.** We did not time it with four in flight, or on a starved host.
+With no collection in the replica the rate did not rise. Collecting only at the memory limit gave 84, 85 and 86 against 77, 82 and 81, but then one long collection held payments up for 150 to 200 ms as holders came back.
 
 ## Payments while holders reconnect
 
@@ -43,6 +61,7 @@ The payers share a process with the holders, and **the wait was that process's o
 | None in either | 10, 12, 9 | 6, 8, 6 | 1, 1, 1 |
 
 So the floor is about 10 ms, and the replica is at it. The benchmark now puts its own collection off until the holders are back. **That mends a measurement, and makes no replica faster.** Earlier figures for this phase can't be compared with later ones.
+`bench holders --tls --duration 4s` then gave 11, 22 and 21 ms.
 
 ## A 400 for a sound payment
 

@@ -15,6 +15,8 @@ const (
 	slowCommit = longestGap / 2
 	// commandsOnMachines may be in flight between neighbouring machines, and commandsOnTheWay more between distant ones.
 	commandsOnMachines, commandsOnTheWay = 2, 8
+	// crowdedCommands may be in flight if the next has enough batches, since each of those pays for its sync (journal/single-payments.md).
+	crowdedCommands = 4
 )
 
 // pace says when the next small command may leave.
@@ -49,10 +51,13 @@ func (p *pace) gap() time.Duration {
 // awaitsLast reports whether the end of the last command can stand for the gap, which spares a timer.
 func (p *pace) awaitsLast() bool { return p.inFlight > 0 && p.distance == 0 && p.work < slowCommit }
 
-// full reports whether as many small commands are in flight as may be.
-func (p *pace) full() bool {
-	if p.distance > 0 {
+// full reports whether a small command of so many batches must wait for one in flight.
+func (p *pace) full(batches int) bool {
+	switch {
+	case p.distance > 0:
 		return p.inFlight >= commandsOnMachines+commandsOnTheWay
+	case batches >= enoughBatches:
+		return p.inFlight >= crowdedCommands
 	}
 	return p.inFlight >= commandsOnMachines
 }
