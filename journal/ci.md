@@ -118,7 +118,7 @@ Fresh seeds on 6cf6dc3d, from 27011000, found two more faults in the tests. A mo
 
 ### A second reading of the last changes
 
-A model that wrote none of them read the product's changes from 6cf6dc3d to 1daedd36, and the changed checks below. The verdicts are model-labelled.
+A model that wrote none of them read the product's changes from 6cf6dc3d to e7fbcbad, and the changed checks below. The verdicts are model-labelled.
 
 | Changed check | Verdict |
 |---|---|
@@ -132,6 +132,9 @@ A model that wrote none of them read the product's changes from 6cf6dc3d to 1dae
 **One wrong answer was found, by reading.** A return by reference ignored the pending details of other payees, since no bank could have read those. After a restore of the payee's own outpost a bank can have.
 A return that named its payer and no payee could then be made of a twin that paid another account. It now gets `match_in_doubt`. A stand-in outpost shows that, and real processes were not tried.
 
+**One regression was found.** With expiries in feeds, `statement --follow` asked for them unless `--at` was given. So with `--api` at another outpost it failed with `wrong_outpost`, where 09e19816's command works. It now asks only at the account's home.
+The feed's checker now lets an expiry precede its request, in one account's feed of a pending entry that a later one has overtaken. The API's reference says so too. Expiries were read, and not tried through faults.
+
 On real processes, built at fa6cf123, a network that 09e19816 had begun was upgraded. It then took 112,000 payments, most of them with details that were random, repeated or of the greatest length.
 Every detail at the payer's home and at two payees' matched the sheet, as did searches with up to 28,000 matches, and an outpost that was no party found none. That held after:
 
@@ -140,6 +143,7 @@ Every detail at the payer's home and at two payees' matched the sheet, as did se
 - a restore of the payee from its peers alone, while two of the payer's replicas each had a flipped bit in a page of details. The scrub mended those before any parcel needed them.
 
 The trail showed 600 concurrent single payments with their own fields after every replica was killed, and the same records after a restore from the vault. Three records of a rotation outlasted a kill, but no kill fell between a record and its change.
-Not tried: an upgrade with an outpost dark, a backlog large enough to be sure that parcels yield to entries, and bounded disks.
+A second network, built at 7f511678, was upgraded with Mars dark. It refused details until it had heard Mars, and then passed the first of those cases.
+Not tried: a backlog large enough to be sure that parcels yield to entries, and bounded disks.
 
 After one restart of a whole outpost, on three cores that also ran a compiler, the lead changed six times and nothing was committed for 16 s. That looks like leaders that sit out while they replay, and was not traced.

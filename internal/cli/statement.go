@@ -35,7 +35,7 @@ type statementCommand struct {
 	Follow      bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
 	CursorFile  *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	LateDetails bool         `help:"With --follow, give a credit again in the state late_details once its pending details have come. The table always does."`
-	Expiries    bool         `help:"With --follow, give a request to pay again in the state expired once its time has passed with no answer. The table always does, unless you give --at for one account."`
+	Expiries    bool         `help:"With --follow, give a request to pay again in the state expired once its time has passed with no answer. The table always does, at the account's home."`
 	Format      string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
 	Currency    currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
 	Limit       *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
@@ -140,7 +140,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	out := &statementWriter{listing: env.newListing(encoder, c.Format, c.Follow)}
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
-		if err := c.follow(ctx, env, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
+		if err := c.follow(ctx, env, outpost, c.AllAccounts || at == homeName(c.Account), out); !errors.Is(ctx.Err(), context.Canceled) {
 			return feedEnd(ctx, err)
 		}
 		return nil // Ctrl-C is how a feed ends
@@ -276,10 +276,10 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 	}
 }
 
-func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
+func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, atHome bool, out *statementWriter) error {
 	request := &api.AccountFeedRequest{Account: c.Account, AllAccounts: c.AllAccounts, Since: c.bound(c.Since), Limit: api.MaxPage, Unreleased: c.Unreleased || out.text}
 	request.LateDetails = c.LateDetails || out.text
-	request.Expiries = c.Expiries || out.text && (c.AllAccounts || c.At == "")
+	request.Expiries = c.Expiries || out.text && atHome
 	if c.CursorFile != nil {
 		var err error
 		if request.Cursor, err = c.readCursor(); err != nil {
