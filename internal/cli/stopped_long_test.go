@@ -43,6 +43,7 @@ var stoppedNetworks = []stoppedNetwork{
 	{name: "v4", commit: "6cd1a65", format: 4},
 	{name: "v5", commit: "e175e0c4", format: 5},
 	{name: "v6", commit: "97f4dd51", format: 6},
+	{name: "v7", commit: "7a9394bf", format: 7},
 }
 
 func (n stoppedNetwork) archive() string {
@@ -183,7 +184,7 @@ func (u *upgrade) requireStored(n stoppedNetwork, facts stoppedFacts) {
 
 func TestEveryHarmToAnEarlierReleasesBackupIsFound(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"v1", "v2", "v3", "v4", "v5", "v6"} {
+	for _, name := range []string{"v1", "v2", "v3", "v4", "v5", "v6", "v7"} {
 		t.Run(name, func(t *testing.T) {
 			u, _ := unpack(t, name)
 			u.check(os.RemoveAll(u.path(".meridian/mars-1/data")))
