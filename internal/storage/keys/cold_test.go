@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // archivingFS can't read the files that have left, even those that were open. Lacks is absent, as if each had left just after the store asked.
@@ -29,6 +30,11 @@ func (fs *archivingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 
 func (fs *archivingFS) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.OpenReadWrite(path, c, options...)
+	return archivingFile{f, fs, path}, err
+}
+
+func (fs *archivingFS) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(path, c)
 	return archivingFile{f, fs, path}, err
 }
 
@@ -71,4 +77,22 @@ func TestRetriesOfArchivedKeysDoNotFailTheStore(t *testing.T) {
 			expectPresent(t, s.Get, from.items...)
 		})
 	}
+}
+
+// A merge checks only at its start that its tables are here, and an earlier snapshot may have let one leave.
+func TestKnownIssueAMergeFailsIfItsTableLeavesTheDisk(t *testing.T) {
+	fs, from := &archivingFS{vfs.NewMem(), map[string]bool{}}, newSource(1)
+	s := openAligned(t, fs, Options{MemtableKeys: 256}, nil)
+	for len(s.merges) == 0 {
+		k := from.fresh(random)
+		s.Put(&k, from.add(k))
+		_, err := s.Maintain()
+		must(t, err)
+	}
+	fs.left[s.merges[0].inputs[0].path] = true
+	var err error
+	for err == nil && len(s.merges) > 0 {
+		_, err = s.Maintain()
+	}
+	knowntest.ExpectFailure(t, err == nil, "the store's upkeep gave %v", err)
 }
