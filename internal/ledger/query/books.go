@@ -106,6 +106,15 @@ func (qs *Queries) BalancesCursor(b Bound) (_ []byte, err error) {
 
 // Books gives the next page of the books of some accounts of this outpost.
 func (qs *Queries) Books(accounts entry.AccountRanges, cursor []byte, byAcceptance bool, limit int) (BooksPage, error) {
+	for { // any restore spoils the page that is being worked out, but only the cursor says whether it has changed the books
+		closings := qs.current().closings.ID()
+		if page, err := qs.booksPage(accounts, cursor, byAcceptance, limit); err == nil || qs.current().closings.ID() == closings {
+			return page, err
+		}
+	}
+}
+
+func (qs *Queries) booksPage(accounts entry.AccountRanges, cursor []byte, byAcceptance bool, limit int) (BooksPage, error) {
 	qs.mu.RLock()
 	w, highest := sweep{moment: qs.moment(), accounts: accounts, byAcceptance: byAcceptance}, qs.accounts.HighestAccount
 	qs.mu.RUnlock()

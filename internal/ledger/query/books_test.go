@@ -210,3 +210,39 @@ func TestTheBooksGoOnAfterARestoreOnlyIfItKeptAllTheirEntries(t *testing.T) {
 		}
 	}
 }
+
+// interrupter does something once, in the middle of a read.
+type interrupter struct{ do func() }
+
+func (c *interrupter) Err() error {
+	if do := c.do; do != nil {
+		c.do = nil
+		do()
+	}
+	return nil
+}
+
+func (*interrupter) Parallel(run func(int, func(int)), n int, f func(int)) { run(n, f) }
+
+func TestARestoreInTheMiddleOfAPageEndsTheBooksOnlyIfItLostTheirEntries(t *testing.T) {
+	for lost, want := range []error{nil, ledger.ErrRestored} {
+		all := NewOutposts(t)
+		earth, mars := all[Earth], all[Mars]
+		pay := func() {
+			mars.Pay(Account(Mars, 1), Account(Earth, 1), 5)
+			mars.Tick(time.Second)
+			earth.Hear(mars)
+		}
+		pay()
+		since := ledger.Bound{Accepted: mars.Clock}
+		pay()
+		cursor, err := earth.BooksCursor(ledger.Period{Since: since})
+		Must(t, err)
+		restore := &interrupter{func() { earth.CutMars(mars.Count(Mars)-entry.Number(lost), 7) }}
+		page, err := earth.For(restore).Books(everyAccount, cursor, true, AccountsEach)
+		Want(t, "the restore has come", restore.do == nil, true)
+		if Want(t, "the error", err, want); err == nil {
+			Want(t, "the total", page.Total, AccountsEach*1000+10)
+		}
+	}
+}
