@@ -118,7 +118,7 @@ Fresh seeds on 6cf6dc3d, from 27011000, found two more faults in the tests. A mo
 
 ### A second reading of the last changes
 
-A model that wrote none of them read the product's changes from 6cf6dc3d to e7fbcbad, and the changed checks below. The verdicts are model-labelled.
+A model that wrote none of them read the product's changes from 6cf6dc3d to 5f0ab9cc, those of bounded disks only in part, and the changed checks below. The verdicts are model-labelled.
 
 | Changed check | Verdict |
 |---|---|
