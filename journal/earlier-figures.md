@@ -465,3 +465,161 @@ With two accounts in place of 60,000 it takes 4.8 million a second. The figures 
 | Checking five histories of 489 million entries † | 80 to 105 s, from one 8-core machine |
 | `up` † | 0.6 s |
 | An idle replica, at 314bd24 on the slower host | **3.8%** of a core, against 1% |
+
+## Before the seventh release's last check
+
+A model moved these from the manual when [the seventh release was timed](release-timings.md). Each figure names its commit, and a † marks one from before that release.
+"This release" means the builds after 09e19816. The machine was a virtual one with 32 AMD EPYC cores, on a shared host. The tables of [waits](#waits), [sheets](#sheets-of-a-million-rows) and [books](#a-banks-books) above were in the manual too.
+
+### Acknowledgements and failover
+
+| `meridian bench` | Figure | Limit | Measured | Commit |
+|---|---|---|---|---|
+| `steady --duration 8s --outposts 3` | Median acknowledgement, ms | | 2.8, 2.7, 2.8 | c0cec474 |
+| | Its p99, ms | | 6.4, 6.2, 6.4 | c0cec474 |
+| `capacity --outposts 1 --payments 12000000` | Million payments a second | 1.3 | 1.45, 1.49, 1.44 | c0cec474 |
+| With `--payments 500000 --random-memos 1` | Thousand a second | | 246, 266, 282 | 4b8399ba |
+| With `--payments 6000000 --keys random` | Million a second, median of three | | 1.21 | 314bd24 † |
+| With `--batch 1 --payments 400000` | Thousand a second | 40 | 79, 77, 81 | c0cec474 |
+| That with `--join`, the Go client's default | Thousand a second | | 95, 104, 92 | 69ae7348 † |
+| `steady --duration 12s`, on 16 cores | `finality_excess_p99_s` | 15 | 8.4, 8.2, 8.2 | d0b97a74 † |
+| `failover --duration 15s`, on the other 16 | `kill_gap_ms` | 150 | 68, 66, 45 | d0b97a74 † |
+| | `pause_gap_ms` | 750 | 425, 439, 414 | d0b97a74 † |
+| `codec` | Bytes a payment | 4.22 | 4.205 in each | d0b97a74 † |
+
+The benchmarks pay with an operator's token, so each request also makes a record in the audit trail. In turns with those runs, 09e19816 had medians of 2.5 to 2.7 ms, and took 1.45 to 1.54 million payments a second, or 112 to 115 thousand singly.
+On a busy host [this release slows more than that one](where-the-time-goes.md#what-the-audit-trail-costs).
+
+A killed leader's connections close, so its followers notice at once. A lost machine goes silent, as a paused leader does, so it costs `pause_gap_ms`.
+
+The targets for speed are acknowledgements as quick as those of 858b617, and 1.5 times its capacity. **None was met** when [the two last ran in turns](#the-fifth-release), at 314bd24 †. Batches have since become about 5% slower.
+The journal has the causes, for [acknowledgements](wake-ups.md#a-commands-stages-at-peak), [single payments](shared-connections.md) and [batches](three-passes.md).
+
+### Conjunctions on separate machines
+
+Each column is one verified run of `bench conjunction` at 60x, with a virtual machine of 8 cores for each replica, and no vaults. The machines were 2 to 3 ms apart.
+Mars is dark, and then only its channel with earth-1 returns, under peak load. [The journal](where-the-time-goes.md#at-full-size-with-sheaves-and-parcels) has the method and the causes of the misses.
+
+| | Target | 60,000 accounts, at e9f635b1 | 20 million, near 8265ec42 |
+|---|---|---|---|
+| Outposts; live payments a second | | 5; 400 | 8; 2,000 |
+| Payments in the dark, millions | | 484 | 500 |
+| Faults in the catch-up | | None | Both ends' leaders killed |
+| Mars can spend its credits, mission minutes | 25 | 22.7 | 24.7 |
+| Catch-up; its floor, mission minutes | 153 for the first | 151; 142 | 266; 200 |
+| Times the floor | 1.08; 1.10 | 1.06 | **1.33** |
+| Wire bytes over coded bytes | 1.10 | **1.11** | **1.39** |
+| A new credit can be spent: p99 beyond light time, mission s | 180 | 84 | **202** |
+| A new payment shows at Mars, likewise | 60 | 43 | **2,919** |
+| Largest replica's memory, MiB | 512; 1,918 | 497 | **1,968** |
+| History with indexes; keys, bytes a payment | 6 for the first; 32 | 4.87; 22.6 | 7.58; 23.5 |
+| Balance at full backlog, p99 ms | 5 | **28** | **28** |
+| Statement at full backlog, p99 ms | 50 | 39 | **59** |
+| Acknowledgement during the catch-up: median; p99, ms | p99 25 | 7.7; **40** | 11; **164** |
+
+Real stamps compress less than those of the fast dark phase, which by calculation adds 46 mission seconds to the first.
+With all 1.64 billion payments of a 38-day blackout, [one verified run](harder-size.md#the-verified-run) of fb481f9 † took **1.16** times its floor.
+
+### Conjunctions on one machine
+
+    meridian bench conjunction --payments 100000000
+    meridian bench conjunction --wages 3000000 --payments 20000000 --replicas 1 --outposts 4
+    meridian bench conjunction --accounts 20000000 --replicas 1 --payments 100000000
+
+The first column is the quietest of three runs of c0cec474. The other two took 1.30 and 2.0 times the floor. The other columns are one run each of 78b03f34, and **other tenants withheld nearly a fifth of the CPU time from the last.** Limits are in brackets.
+[The journal](catch-up-floors.md#the-floors) says what each miss is made of.
+
+| | 60,000 accounts, 15 replicas | Three million paid in the dark | 20 million accounts |
+|---|---|---|---|
+| `catchup_over_floor` | **1.24** (1.12) | **1.45** (1.2) | **1.44** (1.15) |
+| `ack_p99_ms` | **68** (20) | 12.6 (15) | **47** (15) |
+| `ack_max_ms` (100) | **179** | 66 | **135** |
+| `credits_s` (1,500) | 1,374 | **1,583** | 1,437 |
+| `credits_excess_p99_s` (180) | 100 | 115 | 146 |
+| `restart_s` (5) | 0.4 | 1.6 | 2.9 |
+| Largest replica, MiB | 484 (512) | 668 (690) | 1,916 (1,918) |
+
+On a quiet host the last release took 1.19 times its floor in the first, with a p99 of 36 ms. The third took 1.30, with 33 ms, at 9bea6826 †.
+With 20 million accounts a payment takes **5.62** bytes on a link, against a target of 5.4. Near 5ff20fcf † it took **8.76** on disk with the openings, against 7.5, and `up` took **43 s** for 15 replicas, against 30.
+
+The next figures are from [runs with a tenth of those payments](limits-kept.md), on 24 cores. Other tenants slowed the third.
+
+| Figure | Limit | At 91e76755 † |
+|---|---|---|
+| History, bytes a payment | 6 | 5.06, 5.06, 5.07 |
+| Keys, bytes a payment | 32 | 22.7, 22.6, 22.5 |
+| `live_excess_p99_s` | 60 | 20, 22, 27 |
+| `statement_p99_ms` | 50 | 13, 13, 41 |
+
+### Holders at c0cec474
+
+`bench holders --tls --duration 4s` keeps 10,000 holders waiting at one replica. Each range is of three runs of c0cec474 on a busy host, in ms at p99.
+
+| | Target | Measured |
+|---|---|---|
+| Payments alone | | 5.1 to 5.8 |
+| Payments beside the holders | Twice that | 5.1 to 9.3 |
+| News reaches a holder | 50 | 8.4 to 11.6 |
+| Payments while all reconnect at once | 100 | **274 to 778**, and **112 to 174** on a quiet host |
+
+### References at e9f635b1
+
+These are one verified run each of e9f635b1, [on separate machines](#conjunctions-on-separate-machines). `bench conjunction --references` had 470 million payments, which is all that the disks had room for.
+
+| | Target | With references | Without |
+|---|---|---|---|
+| The catch-up, minutes; over its floor | 170; 1.06 times that without | **177; 1.28** | 151; 1.06 |
+| `details_s`, hours | 3.7 | **4.4** | |
+| `credits_s` | As without | **1,466** | 1,360 |
+| Largest replica, MiB | As without | 503 | 497 |
+| The median acknowledgement, ms | As without | **14.7** | 7.7 |
+| `find_p99_ms` | 50 | **123** | |
+
+`bench capacity --outposts 1 --payments 8000000 --references` gave 1.04, 1.10 and 1.04 million payments a second at cfb0ff15, against a target of 1.
+An id that thousands of payments share takes longer, since each of them is read.
+
+### Recovery and age
+
+Time-ordered keys are one run of `meridian bench age --sizes 14000000,140000000`, and small files one of `scripts/bench-age-s3.sh ./meridian --small-files --sizes 200000,36000000 --payments 200000`.
+Random keys are medians of three, with `--keys random --sizes 16000000,48000000` at 30f0462f, on a shared disk. [The journal](age-shown.md) has every run.
+
+| Million payments | Target | Time-ordered keys: 14; 141 | Small files, S3: 2; 37 | Random keys: 17; 48 |
+|---|---|---|---|---|
+| A wiped replica votes, s | 1.3 times | 1.9; 2.2 | 1.5; 1.6 | 3.4; **5.8** |
+| A restored outpost takes a payment, s | 1.3 times | 2.4; 2.9 | 4.9; 5.8 | 3.2; **7.2** |
+| A restart, s | 1.3 times | 0.8; 0.8 | 1.3; 1.3 | 1.3; 1.6 |
+| Memory after it, MB | 1.3 times | 211; 236 | 269; 265 | 209; 226 |
+| A dormant account's statement, ms | 1.3 times | 1.3; 1.1 | 1.2; **1.8** | 1.3; 1.5 |
+| Bytes fetched after an absence, over those missed | 1.5 | 1.0; 1.0 | | 1.0; 1.2 |
+| Fetched for a flipped bit, MiB | 8 | 2; 2 | 0.02; 0.02 | 2; 2 |
+| Payments' p99 at rest, ms | | 3.6; 4.5 | 4.1; 4.7 | 10; 8.9 |
+| The same in a return | Twice that | **9.8**; 6.8 | **12**; **9.7** | 7.8; 11 |
+| In a mend | Twice | 5.8; 4.7 | **8.5**; 6.7 | 14; 12 |
+| In a rebuild | Twice | **16**; 5.9 | 5.9; 5.4 | 11; 8.3 |
+
+By calculation, an outpost that has made 20 billion of ten years' 160 billion payments recovers in about three minutes with time-ordered keys, and fills in its history in 90.
+With random keys it must first copy 580 GB more: a rebuild takes over **22 minutes** and a restore over **37**, against a target of 15.
+
+The stores by themselves open in 27 ms and 9 ms with the files of ten years, and the index of keys takes 3 MiB (`go test -run - -bench Age -benchtime 1x` in `storage/keys` and `storage/streamstore`).
+A snapshot's sums grow by 4 MiB for each TiB, and a restore from peers alone guards 1.5 million entries a second.
+
+### Other commands
+
+The first three rows are medians of three runs. [The journal](history-pages.md) has the method for `history` and `verify`.
+
+| Run | Target | Measured | Commit |
+|---|---|---|---|
+| `history` of 15 million entries | 2.15 s, half of 6cd1a65's | 1.2 s | 314bd24 † |
+| `verify` of five such histories | 1.3 s, likewise | **2.0 s** | 314bd24 † |
+| A restore of 100 million entries from a folder vault, until three replicas vote | 60 s | 40 s | ce0915d † |
+| An idle replica's share of a core | 1% | **3.8%** | 314bd24 † |
+
+### Other missed targets
+
+| Target | Result |
+|---|---|
+| Callers who are being served notice nothing when others are refused | **They are slowed** |
+| The bounds on a replica's memory add up to its `memory` | They do at the reference size, but **not in every larger network** |
+| CI takes 15 minutes on 32 cores | **30** at 3bb2c85 †, beside other work. Its 731 core-minutes allow 23 at best |
+| `internal/link` has under 9,500 lines without tests, as at 6cd1a65 | **13,100** at b565149e |
+| Admission has about 950 lines | **About 2,450** at e175e0c4 † |
