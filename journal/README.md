@@ -144,6 +144,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [harder-size](harder-size.md): Eight outposts and 20 million accounts on separate machines.
 - [costs-of-format-5](costs-of-format-5.md): What the vault and format 5 cost.
 - [limits-kept](limits-kept.md): Whether the fifth release kept the fourth's limits.
+- [release-timings](release-timings.md): The seventh release beside the sixth and the first, and references beside memos.
 - [earlier-figures](earlier-figures.md): Figures that the manual no longer has.
 
 ## Checks
