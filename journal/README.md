@@ -157,7 +157,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [reviews](reviews.md): What 10,000 passing seeds missed.
 - [checks-of-format-5](checks-of-format-5.md): Format 5's promises, checked against what clients saw.
 - [checks-of-holds-and-banks](checks-of-holds-and-banks.md): The same for holds, banks and rotations.
-- [release-check](release-check.md): A release, checked against a record of every call.
+- [release-check](release-check.md): Two releases, checked against a record of every call while replicas, buildings, vaults and links failed.
 - [replaying-format-5](replaying-format-5.md): Whether old logs replay to the answers that they gave.
 - [weaker-promises](weaker-promises.md): The promises that the fifth release narrowed.
 - [processes](processes.md): No child process outlives its network.
