@@ -4,7 +4,7 @@ A model did this work and wrote it up. Options without figures were judged by re
 
 A bank's month-end took a call for each account, 45 s for 21,000. Its feeds took a stream for each, and a busy account's past balance read nearly every block since the last set of all balances.
 
-Figures are from `BenchmarkBooks` at 86b41089, three runs on 32 cores. Other tenants took much of the processor in the first and the third. They are in [docs/performance.md](../docs/performance.md#a-banks-books).
+Figures are from `BenchmarkBooks` at 86b41089, three runs on 32 cores. Other tenants took much of the processor in the first and the third. They are in [earlier figures](earlier-figures.md#a-banks-books).
 
 ## Entries
 

@@ -551,6 +551,8 @@ The next figures are from [runs with a tenth of those payments](limits-kept.md),
 | `live_excess_p99_s` | 60 | 20, 22, 27 |
 | `statement_p99_ms` | 50 | 13, 13, 41 |
 
+Growth to eight outposts, where no acknowledgement may take over 100 ms, was never timed on a quiet machine.
+
 ### Holders at c0cec474
 
 `bench holders --tls --duration 4s` keeps 10,000 holders waiting at one replica. Each range is of three runs of c0cec474 on a busy host, in ms at p99.
@@ -602,6 +604,10 @@ With random keys it must first copy 580 GB more: a rebuild takes over **22 minut
 
 The stores by themselves open in 27 ms and 9 ms with the files of ten years, and the index of keys takes 3 MiB (`go test -run - -bench Age -benchtime 1x` in `storage/keys` and `storage/streamstore`).
 A snapshot's sums grow by 4 MiB for each TiB, and a restore from peers alone guards 1.5 million entries a second.
+
+### A bank's position
+
+With `go test ./internal/cli -run - -benchtime 1x -bench Scheme -accounts 2860000 -payments 3000000`, a bank has a million accounts. Its position took 0.38 to 0.42 s against a target of 2, or 0.6 to 1.8 s with no cache. A day's books took 4.2 to 4.4 s. The manual named no commit.
 
 ### Other commands
 

@@ -110,3 +110,59 @@ It does little to the catch-up, which is the link's: its bytes alone take 17 hou
 | The demo, s, whose limit is 180 | 89, 87, 88 | 87, 88, 87 |
 
 **The money is final 7.8 times as soon, and the text is at Mars 5.4 times as soon.** A link's fixed traffic doesn't shrink with it, and 1,500 accounts code smaller than 60,000, so the full size's ratio will differ.
+
+## Wages, sheets, books and banks
+
+These are of 076e0837 alone, on a quiet host that withheld 2 to 11 s from each run. Only the conjunction has a checker. Earlier figures are from other machines, so small differences say nothing.
+
+| | | Target | Measured | [Earlier](earlier-figures.md) |
+|---|---|---|---|---|
+| `bench conjunction --wages 3000000 --payments 20000000 --replicas 1 --outposts 4` | Times its floor of 1,628 s | 1.2 | **1.52, 1.48, 1.44** | 1.45 |
+| | `credits_s` | 1,500 | **1,562, 1,573, 1,580** | 1,583 |
+| | `credits_excess_p99_s` | 180 | 98, 90, 95 | 115 |
+| | `live_excess_p99_s` | 60 | 55, 58, 55 | |
+| | `ack_p99_ms` | 15 | 8.4, 7.9, 8.0 | 12.6 |
+| | `ack_max_ms` | 100 | 46, 46, 36 | 66 |
+| | `statement_p99_ms` | 50 | 10, 9, 13 | |
+| | `restart_s` | 5 | 1.6, 1.5, 1.6 | 1.6 |
+| | Largest replica, MiB | 690 | 670, 666, 667 | 668 |
+| `scripts/time-sheets.sh`, s | `pay --file --results` | 5 | **11.2, 9.4, 9.5** | 8.8 |
+| | `account open --file` | 3.3 | **3.4**, 3.1, 3.0 | 2.9 |
+| | `token issue --file` | | 5.8, 5.2, 6.0 | 6.4 |
+| `cli.BenchmarkBooks -payments 1000000` | `account list --as-of`, s | | 0.21, 0.08, 0.08 | 0.09 |
+| | `statement --all-accounts --json`, s | 2 | 1.5, 0.9, 0.9 | 0.8 |
+| | As CSV with `--by-account`, s | 2 | **2.3**, 1.7, 1.9 | 1.7 to 1.8 |
+| | The commands' most memory, MiB | | 117, 116, 138 | 133 |
+| | The feed, thousand entries a second | 500 | 537, 550, 575 | 523 to 579 |
+| | The busiest account's past balance, median ms | 5 | 3.2, 2.9, 3.1 | 2.3 to 2.7 |
+| | The 100th busiest's | 5 | **11.1, 8.7, 7.5** | 6.4 to 10.1 |
+| | The 10,000th busiest's | 5 | 3.7, 3.9, 4.3 | |
+
+`cli.BenchmarkPaymentsBesideBanks -payments 5000000` ran its two cases in turns. With banks, every account is a named bank's, and a day is closed and a position read every 2 s.
+**No cost shows.** The run without banks always followed the books' benchmark, which may be why it is a little slower.
+
+| | Without banks | With |
+|---|---|---|
+| Batches, thousand payments a second | 464, 483, 495 | 491, 494, 509 |
+| A lone payment's median, ms | 1.87, 1.98, 1.82 | 1.80, 1.79, 1.79 |
+| Its p99 | 5.0, 5.6, 5.1 | 4.7, 5.0, 5.1 |
+
+## A backlog of 100 million
+
+`bench conjunction --payments 100000000` ran only at c0cec474, some hours before the code was frozen, and not beside the sixth release.
+
+| | Limit | c0cec474 |
+|---|---|---|
+| Withheld, s | | 2,579, 335, 11 |
+| `catchup_over_floor` | 1.12 | **2.00, 1.30, 1.24** |
+| `ack_p99_ms` | 20 | **20,038, 99, 68** |
+| `credits_s` | 1,500 | 1,466, 1,356, 1,374 |
+| `credits_excess_p99_s` | 180 | **252**, 112, 100 |
+| `live_excess_p99_s` | 60 | **143**, 51, 49 |
+| `statement_p99_ms` | 50 | **131**, 30, 19 |
+| `restart_s` | 5 | 1.3, 1.3, 0.4 |
+| Largest replica, MiB | 512 | 484, 488, 484 |
+
+## Not timed again
+
+The waits, `history` and `verify`, the books of a million accounts, an idle replica, a conjunction with the longest memos, and growth to eight outposts. [Earlier figures](earlier-figures.md) has the last runs of those that have any.
