@@ -49,18 +49,28 @@ type Holdings map[string]entry.AccountRanges
 
 // HoldingsAfter follows the assignments among the first entries of a stream.
 func HoldingsAfter(all []Assignment, stream entry.Outpost, count entry.Number) Holdings {
-	h := Holdings{}
-	for _, a := range all {
-		if a.Stream != stream || a.Number > count {
+	own := slices.DeleteFunc(slices.Clone(all), func(a Assignment) bool { return a.Stream != stream || a.Number > count })
+	l := lotsOf(own, 0)
+	holders, runs := make([]*Assignment, len(l)), map[string][]entry.AccountRange{}
+	for i := range own {
+		runs[own[i].Bank] = nil
+		for lot, end := l.span(&own[i]); lot < end; lot++ {
+			holders[lot] = &own[i]
+		}
+	}
+	for lot, a := range holders {
+		if a == nil {
 			continue
 		}
-		taken := entry.RangesOf(a.AccountRange)
-		for name, had := range h {
-			if had.From(a.First)-1 < a.Last { // it has some of them
-				h[name] = had.Without(taken)
-			}
+		run := entry.AccountRange{First: l[lot].Number(), Last: entry.MaxAccountNumber}
+		if lot+1 < len(l) {
+			run.Last = l[lot+1].Number() - 1
 		}
-		h[a.Bank] = entry.RangesOf(append(slices.Collect(h[a.Bank].All), a.AccountRange)...)
+		runs[a.Bank] = append(runs[a.Bank], run)
+	}
+	h := make(Holdings, len(runs))
+	for name, held := range runs {
+		h[name] = entry.RangesOf(held...)
 	}
 	return h
 }
