@@ -67,3 +67,8 @@ The work is put off, not saved. Above 250,000 entries a second the cache falls b
 
 The feed's checker had failed beside shops because it was told of no keys of captures or refunds, and expected a key on the money that a closed account sends on. The feeds were right. Half the seeds of `TestRandomBanks` now have shops.
 Seeds of `TestRandomBooks` take 8 to 33 s each or more on a busy machine, of which the books are about 6%. None of about 25 hung, so the earlier timeouts look like the whole test's limit.
+
+## Many banks
+
+The release check's script for 300 banks of 16 ranges found a restart of 27 s, where the limit is 5. `HoldingsAfter` took each assignment from every name in turn, and a new bank calls it several times on the apply loop.
+So the 300th bank held payments up for about a third of a second, and a restart replayed them all. It now marks each run of accounts with its last assignment, in 4 ms for those 4,800. A property test compares it with the old rule. These are rough local figures.

@@ -8,3 +8,39 @@ A model ran these. One machine has neither the disk nor the cores for them. The 
 2. Does the brief's conjunction take 153 minutes when the real leaders of both ends are killed in the catch-up?
 3. Does the harder size, with all 1.64 billion payments and the same kills, take 1.10 times its floor with a p99 of 25 ms?
 4. After the last changes to parcels and to the search, does the run with references keep to 512 MiB, and a search to 50 ms?
+
+## The runs
+
+Each is one run at 60x, with no vaults. Times are mission time, but those in ms are wall time. The leaders were killed with SIGKILL, and started again 5 wall seconds later.
+
+    meridian bench conjunction --dir admin
+    meridian bench conjunction --dir admin --references --payments 470000000
+    meridian bench conjunction --dir admin --accounts 20000000 --shares 14,14,14,5,11,14,14,14 --dormant 0.5 --dark-rate 1800000 --rate 2000 --join --payments 1641600000
+
+| | The brief | References | References | Harder, 500 million | Harder, whole |
+|---|---|---|---|---|---|
+| Commit | 1daedd36 | 410c7d0a | 076e0837 | 303f2ccd | 1daedd36 |
+| Verified | Yes | Yes | @V@ | Yes | Yes |
+| Earth-1's leader killed; Mars's, minute | 55; 80 | No | No | No | 175; 200 |
+| Catch-up; floor, minutes | 151.7; 142.0 | 151.6; 138.2 | @C@ | 233; 201 | 689; 605 |
+| Times the floor | 1.069 | 1.097 | @F@ | 1.163 | 1.138 |
+| Wire over coded bytes | 1.114 | 1.146 | @W@ | 1.211 | 1.182 |
+| Credits, minutes | 23.4 | 23.3 | @CR@ | 24.6 | 24.7 |
+| Details, minutes | | 214 | @D@ | | |
+| Acknowledgements: median; p99; slowest, ms | 6.8; 41; 281 | 6.2; 29; 122 | @A@ | 7.3; 79; 995 | 9.4; 1,947; 15,319 |
+| A new payment shows; can be spent: p99 beyond light, s | 47; 84 | 45; 81 | @L@ | 52; 173 | 110; 592 |
+| A search, p99 ms | | 60 | @S@ | | |
+| Largest replica, MiB | 472 | 511 | @M@ | 1,911 | 1,931 |
+| Mars's share of time waiting for the link; working | 41; 31% | 36; 42% | @T@ | 29; 51% | 25; 55% |
+
+## The answers
+
+1. **The 177 minutes with references did not recur.** 7101746a, before any change, took about 154 on these machines. We stopped its check, so that is no verified figure. The earlier run had five changes of leader on starved hosts, which we infer was the cause.
+   The profiles did show making parcels at two thirds of a core, which [copied pages](references.md) ended. The catch-up with references is about 1.03 times the one without, each over its floor.
+2. **Yes: 151.7 minutes with both kills.** Mars's leader also changed once by itself. The p99 of acknowledgements is 41 ms and misses 25. That run has 24,000 single payments a wall second, which is 60 times the brief's.
+3. **No: 1.138, and a p99 of two seconds.** The link's simulation gives [about 1.16](catch-up-floors.md) for a third of that backlog, since 2,000 live payments a second and their advices share the link. The floor leaves those out.
+   Some outpost gave no answer for 12.9 s. The logs show no election that long. The host withheld up to half the CPU from a follower at station-7, which lagged for 20 minutes, so we suspect calls that waited there. **That is not established.**
+   We destroyed the load's machine before its timeline had been fetched, so only its summary is left.
+
+The harder run with 500 million was meant to have both kills. The script asked `/metrics` who led, with the load's own token, and no replica was killed. One such request was turned away as over its share.
+Earth-1's metrics also failed while Mars was behind, which was a bug, and is fixed.

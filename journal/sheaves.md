@@ -103,7 +103,7 @@ A later model did this part. **The misses above were mostly those of narrow link
 
 A full-size run took 390 s of one core. Paged files in the simulated disk, and leaving out a link that never returns, made that 114.
 For trials we also built the package with shards of 128 bytes that the link charges as 1,364, and pieces shortened to match, which takes about 50 s. Counts of shards and datagrams stay the same.
-The figures here and in docs/performance.md are from that build. One steady seed was run both ways, and took 150.9 minutes in each. The issue asked for 20 seeds, and we had CPU for 1 to 5.
+The figures in this section are from that build, and **[those with a sheaf are about 4 points too good](#twenty-seeds).** One steady seed was run both ways, and took 150.9 minutes in each. The issue asked for 20 seeds, and we had CPU for 1 to 5.
 
 ### Every minute of a steady link
 
@@ -184,9 +184,35 @@ The test now also requires that the relays drop their files once Mars reports.
 
 The reference cases of the first two, and the other three relay cases, were not run, so their marks may be out of date.
 
+## Twenty seeds
+
+A model ran the unchanged test at bab8b259, with 20 seeds for each target. docs/performance.md has the table. The cases without a sheaf agree with the small shards' build. **Those with one don't, and miss their targets on every seed.**
+
+| Median, times the floor | Small shards, 2 to 5 seeds | The real build |
+|---|---|---|
+| Two links | 1.060 | 1.105 |
+| With 200 million payments | 1.056 | 1.095 |
+| A mute Mars | 1.064 | 1.107 |
+| Random spells | 1.11 | 1.135, and two seeds over 1.20 |
+
+It is no regression: 32a485ee, with real shards, gives the same 51.0 minutes for one seed with 200 million. The small build had been compared with the real one only on a steady link, which sends no sheaf.
+A trace of that seed shows the sheaf solved at once, and its groups then given to the ledger over 125 s, at about 3 MB a second. That is 4.5 points, and a tenth of the bytes hid it.
+
+The simulated leader steps once a second, where a real one steps as soon as more is waiting, so a real Mars may be quicker. We did not show that. Three changes to the simulation, one seed each and none kept, gained little or lost:
+
+| | Two links | With 200 million | Mute |
+|---|---|---|---|
+| As it is | 1.101 | 1.089 | 1.105 |
+| Commits take a third of the time | 1.100 | 1.083 | 1.105 |
+| And a step may take 12 MiB in place of 4 | 1.098 | 1.081 | 1.103 |
+| Three steps a second, with those quick commits | 1.107 | 1.111 | 1.153 |
+
+At the 3 million entries a second that a real Mars takes in, a mute catch-up would still end with 2.3 minutes of that, which is 1.6 points.
+Weather and the three minutes of loss were not run again. With small shards they took 1.17 (worst 1.38) and 1.07.
+
 ## What is left
 
-- Random spells take 1.11, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
+- Random spells take 1.135, against a target of 1.10 and a perfect code's 1.02 to 1.05. Repeats of late groups take up to 7% of the link, and copies of live entries 3%. Both buy order, so this is a choice and no floor.
 - A replaced sheaf still doubles a mute catch-up. Sheaves that are added and never replaced would mend that, but need about 20 piles.
 - A link with a quarter of its stated rate takes 1.16, against a target of 1.12.
 - A sheaf is usable only when it is whole, so at 60x Mars decodes and takes in the lesser link's half after the link has finished.
