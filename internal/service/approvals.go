@@ -42,7 +42,9 @@ func (s *approvals) ask(ctx context.Context, call *overseen) error {
 	if _, _, err := showRequest(&act); err != nil {
 		return malformed("nobody could read this request to approve it: %v", err)
 	}
-	if err := s.unwatched.Control(ctx, call.who.sign(ledger.Control{Act: &act, Oversee: &oversight.Command{Ask: true}})); err != nil {
+	if err := s.unwatched.Control(ctx, call.who.sign(ledger.Control{Act: &act, Oversee: &oversight.Command{Ask: true}})); mayTryAgain(err) {
+		return errNoLeader
+	} else if err != nil {
 		return err
 	}
 	l, err := s.node.Inspect(ctx)
