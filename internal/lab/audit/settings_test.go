@@ -10,8 +10,9 @@ import (
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
-func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
-	l := labtest.Start(t, lab.Options{Outposts: 3, Replicas: 1, Openings: network.Listed(labtest.Openings(3, 2))})
+// startOutposts gives a network, a client of its first outpost, and a function that fails the test on an error.
+func startOutposts(t *testing.T, n int) (*lab.Lab, *client.Client, func(any, error)) {
+	l := labtest.Start(t, lab.Options{Outposts: n, Replicas: 1, Openings: network.Listed(labtest.Openings(n, 2))})
 	must := func(_ any, err error) {
 		t.Helper()
 		if err != nil {
@@ -20,7 +21,12 @@ func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
 	}
 	home, err := l.Client(0)
 	must(home, err)
-	defer home.Close()
+	t.Cleanup(func() { home.Close() })
+	return l, home, must
+}
+
+func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
+	l, home, must := startOutposts(t, 3)
 	other, err := l.Client(1)
 	must(other, err)
 	defer other.Close()
@@ -46,16 +52,7 @@ func TestANameOrLimitThatIsNotFinalYetBreaksNoRule(t *testing.T) {
 }
 
 func TestAClosedAccountNeedNotShowItsLimit(t *testing.T) {
-	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1, Openings: network.Listed(labtest.Openings(1, 2))})
-	must := func(_ any, err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	home, err := l.Client(0)
-	must(home, err)
-	defer home.Close()
+	l, home, must := startOutposts(t, 1)
 	must(home.LimitAccount(t.Context(), &api.LimitAccountRequest{Key: "limit", Account: "earth-1:1", Limit: &api.LimitAccountRequest_PerDayMinor{PerDayMinor: 5}}))
 	closed, err := home.CloseAccount(t.Context(), &api.CloseAccountRequest{Key: "close", Account: "earth-1:1", ForwardTo: "earth-1:2"})
 	must(closed, err)

@@ -184,16 +184,20 @@ func TestABanksFeedGivesEachPaymentOnceAsItArrivesBeyondAGap(t *testing.T) {
 	}
 }
 
+// marsPaysEarth gives both outposts, and a function that makes a payment of 5 which Earth hears of.
+func marsPaysEarth(t *testing.T) (earth, mars *Outpost, pay func()) {
+	all := NewOutposts(t)
+	return all[Earth], all[Mars], func() {
+		mars.Pay(Account(Mars, 1), Account(Earth, 1), 5)
+		mars.Tick(time.Second)
+		earth.Hear(mars)
+	}
+}
+
 func TestTheBooksGoOnAfterARestoreOnlyIfItKeptAllTheirEntries(t *testing.T) {
 	for lost, want := range []error{nil, nil, ledger.ErrRestored} {
 		for pages := range 8 { // among the accounts, and then among the entries
-			all := NewOutposts(t)
-			earth, mars := all[Earth], all[Mars]
-			pay := func() {
-				mars.Pay(Account(Mars, 1), Account(Earth, 1), 5)
-				mars.Tick(time.Second)
-				earth.Hear(mars)
-			}
+			earth, mars, pay := marsPaysEarth(t)
 			pay()
 			cursor, err := earth.BooksCursor(ledger.Period{})
 			page := ledger.BooksPage{Page: ledger.Page{Next: cursor}}
@@ -226,13 +230,7 @@ func (*interrupter) Parallel(run func(int, func(int)), n int, f func(int)) { run
 
 func TestARestoreInTheMiddleOfAPageEndsTheBooksOnlyIfItLostTheirEntries(t *testing.T) {
 	for lost, want := range []error{nil, ledger.ErrRestored} {
-		all := NewOutposts(t)
-		earth, mars := all[Earth], all[Mars]
-		pay := func() {
-			mars.Pay(Account(Mars, 1), Account(Earth, 1), 5)
-			mars.Tick(time.Second)
-			earth.Hear(mars)
-		}
+		earth, mars, pay := marsPaysEarth(t)
 		pay()
 		since := ledger.Bound{Accepted: mars.Clock}
 		pay()
