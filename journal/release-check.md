@@ -65,7 +65,7 @@ They had 1,466 answered closes of a day, 5,610 returns, 1,328 answers to request
 | `verify` called a sound history broken | A closed account's balance no longer shows its daily limit, and `verify` still wanted it | 958182e6 |
 | A list of arrivals left out the newest credits | They had no time yet, in the middle of a step or with the clock in doubt, and sorted last | a9ec349a |
 | The books of a day that stood gave `history_changed`, once | Any restore that landed in the middle of a page spoiled it. The cause was found by reading, and a test then gave the same error | 5f0ab9cc |
-| A request for approval got `not_leader` as its leader stopped | That reason is only for replicas. The call had no effect, and its code is `unavailable` | Not at 076e0837 |
+| A request for approval got `not_leader` as its leader stopped | That reason is only for replicas. The call had no effect, and its code is `unavailable` | Yes, after the check |
 
 The same model made the four fixes, each with a test that failed first, and nobody else has read them. The other 18 failures were the checker's or the driver's.
 One of them is not proven so: a trial balance differed in a record that was deleted by mistake. The checker then judged it at `final_position`, and not at `as_of_position`. Those can differ, and it did not happen again.
