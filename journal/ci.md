@@ -147,3 +147,15 @@ A second network, built at 7f511678, was upgraded with Mars dark. It refused det
 Not tried: a backlog large enough to be sure that parcels yield to entries, and bounded disks.
 
 After one restart of a whole outpost, on three cores that also ran a compiler, the lead changed six times and nothing was committed for 16 s. That looks like leaders that sit out while they replay, and was not traced.
+
+## The release's checks
+
+A model ran these, on a machine that other tests shared.
+
+| Check | Commit | Result |
+|---|---|---|
+| Fresh seeds, from 27011000 | 6cf6dc3d | 2,139 passed. `TestFailingVaults/27011146` and `TestRandomRestoresWithColdFiles/27011000` failed, through the faults in those tests that are described above |
+| `.ci/run` | b63a8a84 | Passed, in 2,306 s beside storms and the next three rows. It opens the data and backups of formats 1 to 7 |
+| The README's two commands, from a fresh clone on two cores | 076e0837 | Both passed, in 3.6 and 9.8 minutes, with a partly warm build cache |
+| The 17 cases | 076e0837 | All were right |
+| The 74 scripts of known bugs | 076e0837 | 70 held. One found [a slow restart with many banks](positions.md#many-banks), and holds since its fix. Two can't set up, as their step is refused. One looks for a heading that the changelog has renamed |
