@@ -92,6 +92,8 @@ type overseen struct {
 	key   string
 	// waits says that the ledger has asked for approval, and settled that an earlier part of the call has had an effect.
 	waits, settled bool
+	// committed says that the log has one of the call's commands.
+	committed bool
 }
 
 // oversee stands before every handler. Holders and gateways pass straight through, as do banks' payments.
@@ -154,17 +156,24 @@ type generated interface {
 func abridge(in proto.Message, makesEntries bool) (request []byte, omitted string, err error) {
 	var names []string
 	whole := in.ProtoReflect()
-	kept, fields := whole.New(), whole.Descriptor().Fields()
+	fields := whole.Descriptor().Fields()
 	for i := range fields.Len() {
-		switch f := fields.Get(i); {
-		case !whole.Has(f):
-		case f.Kind() == protoreflect.BytesKind, makesEntries && f.IsList() && f.Kind() == protoreflect.MessageKind:
+		f := fields.Get(i)
+		if kind := f.Kind(); (kind == protoreflect.BytesKind || makesEntries && kind == protoreflect.MessageKind && f.IsList()) && whole.Has(f) {
 			names = append(names, string(f.Name()))
-		default:
-			kept.Set(f, whole.Get(f))
 		}
 	}
-	request, err = kept.Interface().(generated).MarshalVT()
+	if names != nil || len(whole.GetUnknown()) > 0 { // a single payment needs no copy
+		kept := whole.New()
+		whole.Range(func(f protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+			if !slices.Contains(names, string(f.Name())) {
+				kept.Set(f, value)
+			}
+			return true
+		})
+		in = kept.Interface()
+	}
+	request, err = in.(generated).MarshalVT()
 	return request, strings.Join(names, ", "), err
 }
 
@@ -181,11 +190,12 @@ func commit[T any](ctx context.Context, run func(*oversight.Act) (T, error)) (no
 	} else if call.act == nil {
 		return none, errReadChanges
 	}
-	result, err := run(call.act)
-	if call.waits = errors.Is(err, oversight.ErrNeedsApproval); err == nil && !call.act.Again {
+	if call.committed && !call.act.Again {
 		call.act = new(*call.act)
 		call.act.Again = true
 	}
+	result, err := run(call.act)
+	call.waits, call.committed = errors.Is(err, oversight.ErrNeedsApproval), call.committed || err == nil
 	return result, err
 }
 

@@ -203,8 +203,8 @@ func (s *trailCalls) deliver(in *api.RecordUpkeepRequest, file folder.Unsent) {
 }
 
 func (s *trailCalls) RecordUpkeep(ctx context.Context, in *api.RecordUpkeepRequest) (*api.Done, error) {
-	r := wire.Reader{Rest: in.Act}
-	act := oversight.ReadAct(&r)
+	r, act := wire.Reader{Rest: in.Act}, new(oversight.Act)
+	act.Read(&r)
 	id, badID := token.ParseID(in.Token)
 	if badID != nil || r.Close() != nil || !entry.ValidText(in.Replica) {
 		return nil, malformed("this is no replica's record")

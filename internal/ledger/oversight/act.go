@@ -5,6 +5,8 @@
 package oversight
 
 import (
+	"slices"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -42,14 +44,15 @@ type Act struct {
 
 // Append encodes the act for a batch. Every row of a batch has a key, so it needs no Once.
 func (a *Act) Append(dst []byte) []byte {
+	const lengths = 16
+	dst = slices.Grow(dst, lengths+len(a.Call)+len(a.Role)+len(a.Person)+len(a.Request)+len(a.Omitted)+len(a.Fields))
 	return wire.Bytes(wire.Uint(a.appendShown(dst), a.Need), a.Fields)
 }
 
-// ReadAct undoes Append. The act refers to the reader's bytes.
-func ReadAct(r *wire.Reader) *Act {
-	a := readShown(r)
+// Read undoes Append. The act then refers to the reader's bytes.
+func (a *Act) Read(r *wire.Reader) {
+	a.readShown(r)
 	a.Need, a.Fields = Need(r.Below(uint64(Always)+1)), r.Bytes()
-	return &a
 }
 
 // appendShown encodes the fields that the trail keeps.
@@ -57,8 +60,16 @@ func (a *Act) appendShown(dst []byte) []byte {
 	return wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(dst, a.Call), a.Role), a.Person), a.Request), a.Omitted)
 }
 
-func readShown(r *wire.Reader) Act {
-	return Act{Call: string(r.Bytes()), Role: string(r.Bytes()), Person: string(r.Bytes()), Request: r.Bytes(), Omitted: string(r.Bytes())}
+func (a *Act) readShown(r *wire.Reader) {
+	a.Call, a.Role, a.Person, a.Request, a.Omitted = readText(r, a.Call), readText(r, a.Role), readText(r, a.Person), r.Bytes(), readText(r, a.Omitted)
+}
+
+// readText makes no copy of text that is as before, which most of an act is.
+func readText(r *wire.Reader, before string) string {
+	if text := r.Bytes(); string(text) != before {
+		return string(text)
+	}
+	return before
 }
 
 // Effect is what a command came to.

@@ -27,6 +27,8 @@ type State struct {
 	deskSum uint64
 	// failed is why a record could not be written.
 	failed error
+	// scratch has room for any record but one with a long request.
+	scratch [1 << 10]byte
 }
 
 // Desk is the state that doesn't grow. Its Requests are replaced and never changed in place, so a copy is safe to keep.
@@ -65,7 +67,7 @@ func (s *State) Err() error { return s.failed }
 func (s *State) write(at entry.Time, r *Record) uint64 {
 	r.At = at
 	if s.failed == nil {
-		s.failed = s.Trail.records.Add(int64(at), r.append(make([]byte, 0, 128+len(r.Request))))
+		s.failed = s.Trail.records.Add(int64(at), r.append(s.scratch[:0]))
 	}
 	return s.Trail.Count()
 }

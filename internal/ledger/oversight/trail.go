@@ -59,7 +59,8 @@ func (r *Record) append(dst []byte) []byte {
 
 func (r *Record) read(in *wire.Reader) {
 	r.At, r.Event, r.Token, r.Label = entry.Time(in.Int()), Event(in.Below(uint64(Restored)+1)), tokens.ID(in.Uint()), string(in.Bytes())
-	r.Act, r.Subject, r.First = readShown(in), string(in.Bytes()), entry.Number(in.Uint())
+	r.readShown(in)
+	r.Subject, r.First = string(in.Bytes()), entry.Number(in.Uint())
 	r.Last, r.Life = r.First+entry.Number(in.Uint()), entry.Incarnation(in.Uint())
 	r.Rows, r.Refusals, r.Approval = int(in.Below(1<<31)), int(in.Below(1<<31)), RequestID(in.Uint())
 	r.Approver = Party{tokens.ID(in.Uint()), string(in.Bytes()), string(in.Bytes())}

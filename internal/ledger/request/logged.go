@@ -69,6 +69,7 @@ type BatchSpace struct {
 	rows    []Logged
 	keys    []keys.Key
 	details []entry.Details
+	acts    []oversight.Act
 	// text is the command from its first details on, or empty.
 	text string
 	// Searched has what is known of the rows' keys before the command is applied, if anything.
@@ -85,7 +86,7 @@ func (s *BatchSpace) SearchAhead(store *keys.Store) {
 // Read gives the batches of a command, which are valid until the next call.
 func (s *BatchSpace) Read(r *wire.Reader, format formats.Format, home entry.Outpost) ([]LoggedBatch, error) {
 	s.batches, s.rows, s.keys = s.batches[:0], s.rows[:0], s.keys[:0]
-	s.details, s.text = s.details[:0], ""
+	s.details, s.acts, s.text = s.details[:0], s.acts[:0], ""
 	for len(r.Rest) > 0 {
 		s.batches = append(s.batches, LoggedBatch{})
 		if err := s.batches[len(s.batches)-1].read(r, s, format, home); err != nil {
@@ -171,7 +172,8 @@ func (b *LoggedBatch) read(r *wire.Reader, space *BatchSpace, format formats.For
 		}
 	}
 	if flags&actFlag != 0 {
-		b.Act = oversight.ReadAct(r)
+		b.Act = &extend(&space.acts, 1)[0]
+		b.Act.Read(r)
 	}
 	return r.Err()
 }

@@ -73,6 +73,10 @@ func (r *Records) Add(mark int64, record []byte) error {
 		r.tail = lead{}.page()
 	}
 	r.count, r.mark, r.sum = r.count+1, max(r.mark, mark), xxh3.HashSeed(record, r.sum)
+	if len(r.tail)+binary.MaxVarintLen64+len(record) < Capacity { // as most do
+		r.tail = wire.Bytes(r.tail, record)
+		return nil
+	}
 	for rest := wire.Bytes(nil, record); len(rest) > 0; {
 		n := min(len(rest), Capacity-len(r.tail))
 		if r.tail, rest = append(r.tail, rest[:n]...), rest[n:]; len(r.tail) == Capacity {
