@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/xdiag"
+)
 
 // A command costs every replica an fsync and a dozen wake-ups, whatever it holds, so batches that arrive close
 // together share one. Among neighbours, commands leave as often as the machines get through them. The time that a
@@ -16,6 +20,8 @@ const (
 	// commandsOnMachines may be in flight between neighbouring machines, and commandsOnTheWay more between distant ones.
 	commandsOnMachines, commandsOnTheWay = 2, 8
 )
+
+var more = map[bool]int{true: 2}[xdiag.On("fl4")]
 
 // pace says when the next small command may leave.
 type pace struct {
@@ -54,5 +60,5 @@ func (p *pace) full() bool {
 	if p.distance > 0 {
 		return p.inFlight >= commandsOnMachines+commandsOnTheWay
 	}
-	return p.inFlight >= commandsOnMachines
+	return p.inFlight >= commandsOnMachines+more
 }

@@ -10,9 +10,13 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/xdiag"
 	"meridian.example/meridian/internal/service/admission"
 	"meridian.example/meridian/internal/service/rpc"
 )
+
+var sample = !xdiag.On("h")
+var notrail, noreq = xdiag.On("notrail"), xdiag.On("noreq")
 
 // guardedMux puts a guard in front of every handler that Connect mounts.
 type guardedMux struct {
@@ -74,6 +78,9 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	g.next.ServeHTTP(w, r)
 	who.Shrink()
+	if g.pattern == apiconnect.LedgerPayProcedure && (!sample || began.UnixNano()>>10&15 == 0) {
+		xdiag.Note(time.Since(began))
+	}
 	g.timer().Observe(time.Since(began).Seconds())
 }
 

@@ -104,7 +104,7 @@ func (s *approvals) oversee(next connect.ServerFunc) connect.ServerFunc {
 			return next(ctx, spec, stream)
 		}
 		a := accessOf(spec.Procedure)
-		if who.Role == token.Bank && a.ordinary {
+		if (notrail || who.Role == token.Bank) && a.ordinary {
 			return next(ctx, spec, stream)
 		}
 		call := &overseen{ServerStream: stream, who: who, procedure: spec.Procedure, class: a.class}
@@ -141,6 +141,9 @@ func (c *overseen) Receive(message any) error {
 		if act.Fields = sum.Sum(nil); c.key == "" {
 			act.Once = rand.Uint64() | 1
 		}
+	}
+	if noreq {
+		act.Request = nil
 	}
 	c.act = act
 	return nil

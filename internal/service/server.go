@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -36,6 +37,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/watch"
+	"meridian.example/meridian/internal/base/xdiag"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/node"
@@ -238,6 +240,10 @@ func (s *service) routes(console http.Handler) http.Handler {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
 		}))
 
+	if xdiag.On("mutex") {
+		runtime.SetMutexProfileFraction(5)
+	}
+	mux.HandleFunc("GET /xdiag", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(xdiag.Delta())) })
 	mux.Handle("GET /healthz", s.shares.WithoutToken(http.HandlerFunc(alive)))
 	mux.Handle("GET /readyz", s.shares.WithoutToken(http.HandlerFunc(s.health.ready)))
 	healthPath, health := s.health.healthHandler()

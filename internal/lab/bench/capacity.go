@@ -42,10 +42,12 @@ func Capacity(ctx context.Context, o Options, overload bool) (*Report, error) {
 	return run(ctx, o, scenario{name: "capacity", payments: planned, drive: func(r *rig) error {
 		payments := planned(r.network)
 		r.enter("load", "sending %s payments in batches of %d, as fast as they are answered", grouped(uint64(payments)), o.Batch)
+		end := r.diag()
 		l := r.startLoad(traffic{batch: o.Batch, clients: o.Clients, payments: payments, duration: o.Duration})
 		if err := l.wait(); err != nil {
 			return err
 		}
+		end()
 		if err := r.drain(); err != nil {
 			return err
 		}

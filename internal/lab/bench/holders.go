@@ -24,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/xdiag"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/service/rpc"
@@ -109,6 +110,7 @@ func (c *crowd) drive() (err error) {
 
 	collect := postponeCollection(c.size * reconnectBytes)
 	c.timeLoad("reconnecting", func() {
+		defer c.diag()()
 		c.at.Store(&leader.API)
 		c.abortOn(c.faults("kill", follower.Name))
 		held, took := c.awaitHouse(leader)
@@ -150,6 +152,9 @@ func postponeCollection(bytes int) (collect func()) {
 
 // timeQuiet reports a replica's use of the processor with no load.
 func (c *crowd) timeQuiet(phase string, of lab.Replica) {
+	if xdiag.On("h") {
+		return
+	}
 	const used = "process_cpu_seconds_total"
 	c.sleep(settleFor)
 	before := c.metric(of, used)
@@ -165,10 +170,25 @@ func (c *crowd) timeLoad(phase string, meanwhile func()) {
 		payee  entry.Account
 	}
 	var paid []payment
+	var worst [25]time.Duration
+	t0 := time.Now()
+	defer func() {
+		if phase == "reconnecting" {
+			fmt.Print("LINE")
+			for _, w := range worst {
+				fmt.Print(" ", w.Milliseconds())
+			}
+			fmt.Println()
+		}
+	}()
 	c.enter(phase, "sending %s payments a second: %s", grouped(uint64(c.wallRate())), phase)
 	l := c.startLoad(traffic{rate: c.wallRate(), batch: cmp.Or(c.options.Batch, 1), clients: c.options.Clients, accepted: func(due time.Time, r *check.Receipt) {
+		took := time.Since(due)
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if i := due.Sub(t0) / (100 * time.Millisecond); i >= 0 && i < 25 {
+			worst[i] = max(worst[i], took)
+		}
 		paid = append(paid, payment{due, r.Number, r.To})
 	}})
 	meanwhile()

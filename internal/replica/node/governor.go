@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/xdiag"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -104,9 +105,16 @@ func measureHeap() (live, stacks, all int64) {
 // leaves the collector alone, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
 // memory at light load, and 800 gained nothing in acknowledgements (journal/wake-ups.md).
 func (g *Governor) Govern(ctx context.Context) {
+	if xdiag.On("snogc") {
+		debug.SetGCPercent(-1)
+		return
+	}
 	steer := os.Getenv("GOMEMLIMIT") == ""
 	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
+		if xdiag.On("lim") {
+			debug.SetGCPercent(-1)
+		}
 	}
 	for crowd := new(memory.Crowd); ; {
 		n := g.node.Load()

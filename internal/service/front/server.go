@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/memory"
+	"meridian.example/meridian/internal/base/xdiag"
 	"meridian.example/meridian/internal/service/gate"
 	"meridian.example/meridian/internal/service/panics"
 )
@@ -63,6 +64,9 @@ type connKey struct{}
 func (s *Server) Serve(ctx context.Context, listener net.Listener, grace time.Duration) error {
 	s.arrivals, s.buffers = s.Memory.Share(memory.Arrivals), s.Memory.Share(memory.Buffers)
 	s.handshakes = &handshakes{free: max(runtime.GOMAXPROCS(0)/4, 1)}
+	if xdiag.On("hs4") {
+		s.handshakes.free = 4
+	}
 	server := &http.Server{
 		Handler: http.HandlerFunc(s.serveCall), ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
