@@ -23,6 +23,8 @@ const (
 
 var more = map[bool]int{true: 2}[xdiag.On("fl4")]
 
+var crowdMost = map[bool]int{true: 3}[xdiag.On("c3")] + map[bool]int{true: 4}[xdiag.On("c4")] + map[bool]int{true: 8}[xdiag.On("c8")]
+
 // pace says when the next small command may leave.
 type pace struct {
 	// distance is the round trip to a majority, or 0 among neighbours.
@@ -56,7 +58,10 @@ func (p *pace) gap() time.Duration {
 func (p *pace) awaitsLast() bool { return p.inFlight > 0 && p.distance == 0 && p.work < slowCommit }
 
 // full reports whether as many small commands are in flight as may be.
-func (p *pace) full() bool {
+func (p *pace) full(many bool) bool {
+	if many && p.inFlight < crowdMost {
+		return false
+	}
 	if p.distance > 0 {
 		return p.inFlight >= commandsOnMachines+commandsOnTheWay
 	}

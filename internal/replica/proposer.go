@@ -111,7 +111,7 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt, urgent bool, done f
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
 	p.crowded, p.prompt = p.crowded || !alone, p.prompt || prompt
-	due := proposal.Size() >= enoughBytes || !p.pace.full() && p.mayLeave()
+	due := proposal.Size() >= enoughBytes || !p.pace.full(len(p.queue) >= enoughBatches) && p.mayLeave()
 	p.mu.Unlock()
 	if due {
 		p.flush()
@@ -132,7 +132,7 @@ func (p *proposer) take() ledger.Proposals {
 	for ; n < len(p.queue) && size < fullCommandBytes; n++ {
 		size += p.queue[n].Size()
 	}
-	if n == 0 || size < fullCommandBytes && p.pace.full() {
+	if n == 0 || size < fullCommandBytes && p.pace.full(n >= enoughBatches) {
 		return nil
 	}
 	now := p.now()

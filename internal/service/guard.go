@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
+var xreq = xdiag.On("req")
 var sample = !xdiag.On("h")
 var notrail, noreq = xdiag.On("notrail"), xdiag.On("noreq")
 

@@ -157,7 +157,7 @@ type generated interface {
 
 // abridge encodes a request for the trail. It leaves out bytes, which are files or secrets. If the call makes entries it also leaves out rows, since the history has those.
 func abridge(in proto.Message, makesEntries bool) (request []byte, omitted string, err error) {
-	if payment, ok := in.(*api.Payment); ok && !payment.AllowDuplicate {
+	if payment, ok := in.(*api.Payment); ok && !xreq && !payment.AllowDuplicate {
 		return nil, "", nil // its row says the rest, so the trail keeps that. A second copy in the log slowed single payments by a tenth.
 	}
 	var names []string

@@ -24,6 +24,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/xdiag"
 )
 
 // DefaultSegmentBytes is the size of a segment in production.
@@ -142,7 +143,7 @@ func (l *Log) prepareNext() {
 	}
 	number, salt := l.tail.number+1, l.config.Rand.Uint64()
 	young := l.files.capacity(number) < l.files.maxSize
-	fill := young || float64(l.offset) <= quietRate*(l.config.Now()-l.began).Seconds()
+	fill := young || xdiag.On("fill") || float64(l.offset) <= quietRate*(l.config.Now()-l.began).Seconds()
 	l.next = loop.Start(l.config.Background, func() prepared {
 		s, err := l.files.prepare(number, salt, fill)
 		if err != nil && l.config.Failed != nil && !errors.Is(err, os.ErrClosed) {
