@@ -7,7 +7,7 @@ A model did this work and wrote it up. Unless they are called rough, timings wer
 `bench capacity --outposts 1 --batch 1 --payments 400000` had fallen from 96 to 79 thousand a second. It pays with an operator's token, so each request makes a record.
 A profile of the leader was flat, since the leader's CPU is not the limit. 512 callers each wait for a command, and only two commands are in flight. So the rate is set by how long one command takes to be written, applied and confirmed.
 
-We built each suspect with a switch, and timed them all in one call.
+We built each suspect with a switch, and timed them all in one call. The switches are at f6ec3c32, and those of the next table at 3e3f177e.
 
 | Build | Thousand a second | The leader's CPU, s | Its apply loop, s | Median call at the leader, ms |
 |---|---|---|---|---|
