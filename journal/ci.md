@@ -159,3 +159,15 @@ A model ran these, on a machine that other tests shared.
 | The README's two commands, from a fresh clone on two cores | 076e0837 | Both passed, in 3.6 and 9.8 minutes, with a partly warm build cache |
 | The 17 cases | 076e0837 | All were right |
 | The 74 scripts of known bugs | 076e0837 | 70 held. One found [a slow restart with many banks](positions.md#many-banks), and holds since its fix. Two can't set up, as their step is refused. One looks for a heading that the changelog has renamed |
+
+**`.ci/run` then failed on 9bf38452,** in two tests on real processes, while eight storms ran beside it. The product had changed only in the list of banks' accounts and in one error's reason.
+
+| Test | What happened | What is known |
+|---|---|---|
+| `cli.TestRestoreStormWithLongTexts` | A payment that was over a second old lost its key with the vault's tail. Its retry got `possible_duplicate` | Requests ran at 92 to 644 a second. [That has happened on a busy machine before](bugs/failures-on-a-busy-machine.md#the-restore-storms), and the vault's lag was not recorded |
+| `cli.TestRestoreOfALastDiskWithinARoundTrip` | A payment that only the lost disks held was not recovered from Earth | The test guesses from counts of sent bytes that it has left. It passed 48 repeats on four cores. **The cause is not established** |
+
+Neither test was changed. Both passed in one more run of their package, where `TestOldFilesLeaveABoundedDiskForTheVaultAndS3` failed: it deleted a vault while the leader wrote a file there. It now deletes until the folder is gone.
+
+Another model repeated the recorded check on 9bf38452. Eight storms passed, with restores, takeovers, upgrades, a join and a retirement. One with bounded disks was stopped before its verdict.
+It found five of the recorder's eased rules wider than the manual: `payee_in_doubt`, `not_spendable`, `invalid_account` in a run with a join, the bound on memory, and the superseded snapshot. Those stay so.

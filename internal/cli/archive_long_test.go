@@ -79,7 +79,7 @@ func TestOldFilesLeaveABoundedDiskForTheVaultAndS3(t *testing.T) {
 	o.awaitBackup("monday", "mars/2")
 
 	// The vault is lost, and the new one is filled from the archive.
-	o.check(os.RemoveAll(o.path(".meridian/mars-vault")))
+	labtest.Await(t, "the vault to be deleted while the leader writes to it", func() bool { return os.RemoveAll(o.path(".meridian/mars-vault")) == nil })
 	o.awaitStatus("ALARM at mars: archive: no more files leave")
 	reads()
 	o.run("vault create mars", 0, "Made the vault")
