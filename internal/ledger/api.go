@@ -26,6 +26,7 @@ const (
 	Format5      = formats.V5
 	Format6      = formats.V6
 	Format7      = formats.V7
+	Format8      = formats.V8
 	NewestFormat = formats.Newest
 )
 

@@ -28,8 +28,9 @@ const (
 	V5
 	V6
 	V7
+	V8
 	// Newest is the newest that this release reads.
-	Newest = V7
+	Newest = V8
 	// Floor is the oldest in which it can write a command or a snapshot. Earlier formats are only read and replayed.
 	Floor = V5
 )
