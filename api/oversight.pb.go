@@ -625,7 +625,7 @@ type AuditRecord struct {
 	// From 1, with no gaps.
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	At     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
-	// "done", "refused", "asked", "approved", "declined" or "restored". A restore has lost any records between its copy's last and that mark.
+	// "done", "refused", "asked", "approved", "declined", "restored", "remade" or "dropped". A restore has lost any records between its copy's last and "restored".
 	Event string `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
 	Call  string `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	Actor *Actor `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`

@@ -232,7 +232,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 	l.keeper = revoking.NewKeeper(table, &l.recovery.Lives, &l.recovery.Tallies, m.Outposts, format, l.log)
 	l.restorer = &restoring.Restorer{
 		Membership: m, Mu: &l.mu, Log: l.log, Format: format, Work: &l.work, State: l.recovery, Clearer: l.clearer, Staged: closing.StagedPart.In(l.parts),
-		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper,
+		Order: l.order, Accounts: l.accounts, Tokens: table, Keys: l.keys, Own: l.own, Streams: l.streams, Adviser: l.adviser, Keeper: l.keeper, Trail: l.overseer.State,
 	}
 	l.Queries = query.New(&l.mu, format, &l.summary, &l.upkeep.stopped, l.order, l.accounts, table, l.keys, l.streams, l.recovery, l.parts)
 	l.Tallies.Share = c.Options.Memory.Share(memory.Tallies)
@@ -430,6 +430,9 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 
 // DebtPaidAt is when a token will have its whole share of answers again, or 0. It doesn't wait for Apply.
 func (l *Ledger) DebtPaidAt(id TokenID) entry.Time { return l.debts.PaidAt(id) }
+
+// TailEntry is closing.Leader's. It is safe beside Apply.
+func (l *Ledger) TailEntry(n entry.Number) (entry.Entry, bool) { return l.restorer.TailEntry(n) }
 
 // TailAfter is closing.Leader's. It is safe beside Apply.
 func (l *Ledger) TailAfter(c *closing.Closing) ([]entry.Entry, error) {

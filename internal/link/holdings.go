@@ -69,7 +69,7 @@ type StreamWatermark struct {
 	Watermark entry.Watermark
 	Clock     entry.Time // the sender's clock when it made the watermark
 	Promise   bool       // the watermark lies in the future
-	InDoubt   bool       // Clock may be behind the true time. Only format 5 can say so.
+	InDoubt   bool       // Clock completes no period: it may be behind the true time, or a restore has entries left to make again
 }
 
 // relayed reports whether m is another outpost's usable watermark of the stream, and not its home's own.

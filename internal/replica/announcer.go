@@ -129,7 +129,7 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 		return nil
 	}
 	home := a.home
-	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading, InDoubt: s.Doubts.Lasts(home)}}
+	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading, InDoubt: s.Doubts.Lasts(home) || s.Remaking}}
 	if s.Promise.Time != 0 {
 		watermarks = append(watermarks, link.StreamWatermark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
 	}

@@ -185,7 +185,7 @@ func (c *closer) move() {
 	leader := closing.Leader{
 		Home: c.home, Closings: s.Closings, Rank: s.Rank, Peers: peers,
 		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
-		Room: s.Room, Rehearse: l.Rehearse, TailAfter: l.TailAfter, AwaitsRuling: s.AwaitsRuling, Excused: s.Excused | s.Roster.Retired(),
+		Room: s.Room, Rehearse: l.Rehearse, TailAfter: l.TailAfter, TailEntry: l.TailEntry, AwaitsRuling: s.AwaitsRuling, Excused: s.Excused | s.Roster.Retired(),
 	}
 	for stream := range entry.Outpost(len(peers)) {
 		leader.Starts = append(leader.Starts, s.Roster.Start(stream))

@@ -58,6 +58,7 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 		"nothing that they commit is heard":        {tail: 5, unheard: 5, dark: true},
 		"only what lies behind the gap is heard":   {tail: 5, unheard: 5, heard: 5, dark: true},
 		"it overlaps what peers hold behind a gap": {tail: 8, unheard: 5, heard: 5},
+		"it overlaps all that is heard":            {tail: 8, unheard: 5, heard: 5, dark: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := CalmWorld(t)
@@ -90,10 +91,13 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			got := w.rebuildFar(backup)
 			after, err := w.ledgerOf(w.Leader(Far)).Summary().View.Chain(Far, heard.Count(Far))
 			w.Require(err == nil && after == chain, "what peers held has changed: %v", err)
-			// The tail is made again unless other entries have come back in its place.
+			// The tail is made again unless other entries have come back in its place, or a watermark has passed it.
 			back, remade := c.heard, 0
-			if c.heard == 0 || c.unheard > 0 {
-				back, remade = 0, c.tail
+			if c.unheard > 0 {
+				back = 0
+			}
+			if c.dark {
+				remade = c.tail
 			}
 			w.Require(got.Recovered == common+entry.Number(back) && got.Remade == entry.Number(remade), "it reports %+v after %d", got, common)
 

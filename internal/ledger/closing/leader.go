@@ -56,6 +56,8 @@ type Leader struct {
 	Rehearse func(history.Rehearsal) ([]history.Shortfall, error)
 	// TailAfter gives the entries of this outpost's tail that follow its cut in a closing, as far as they are sure to be made again.
 	TailAfter func(*Closing) ([]entry.Entry, error)
+	// TailEntry, if set, gives the entry of that tail which had a number, unless it is not to be made again.
+	TailEntry func(entry.Number) (_ entry.Entry, found bool)
 	// Starts is by stream, or nil: the first watermark of an outpost that has joined.
 	Starts []entry.Stamp
 	// Excused has the outposts that need not be asked for entries: those that have retired, and those that an operator has given up.
@@ -118,6 +120,9 @@ func (l *Leader) Next() (*Move, Wait, error) {
 	move, wait, err := l.next()
 	if move != nil && move.Accept != nil && l.AwaitsRuling { // by now the peers have sent all that could have settled it
 		return nil, Wait{Reason: Unruled, Outposts: []entry.Outpost{l.Home}}, nil
+	}
+	if move != nil && move.Accept != nil {
+		move, wait = l.screenTail(move)
 	}
 	if move != nil {
 		move.LastClosing = l.Closings.ID()

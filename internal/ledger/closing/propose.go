@@ -14,7 +14,7 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	}
 	for _, wait := range []Wait{
 		l.await(Halted, func(_ entry.Outpost, p *Peer) bool { return p != nil && p.Halted }),
-		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameClosings(p) || p.Promised.Ballot != ballot }),
+		l.awaitPromises(ballot),
 	} {
 		if wait.Reason != 0 {
 			return nil, wait, nil
@@ -45,6 +45,10 @@ func (l *Leader) propose() (*Move, Wait, error) {
 		return move, wait, err
 	}
 	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
+}
+
+func (l *Leader) awaitPromises(ballot Ballot) Wait {
+	return l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameClosings(p) || p.Promised.Ballot != ballot })
 }
 
 // mayBeDecided gives the closing that an earlier ballot may have decided, or nil. A decision needs

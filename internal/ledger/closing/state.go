@@ -78,6 +78,8 @@ type Move struct {
 	Tail   int           `json:",omitempty"`
 	// Staged stands in for Covers from format 6 on. It is the hash of those that were committed ahead of the move.
 	Staged uint64 `json:",omitempty"`
+	// Uncommitted, from format 8 on, is the number from which the tail is known never to have been committed. It may come with a Promise.
+	Uncommitted entry.Number `json:",omitempty"`
 	// Superseded means that another copy of this outpost has been restored, so this one must halt.
 	Superseded bool `json:",omitempty"`
 	// Missed is how many closings a peer knows. Some were decided without this copy of the

@@ -223,7 +223,12 @@ func (o *Outpost) Tick(d time.Duration) {
 
 // Watermark is what the outpost advertises.
 func (o *Outpost) Watermark() ledger.Step {
-	return ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: o.Self, Watermark: o.Summary().Watermark, Clock: o.Summary().Reading}}}
+	s := o.Summary()
+	m := ledger.StreamWatermark{Stream: o.Self, Watermark: s.Watermark}
+	if !s.Remaking {
+		m.Clock = s.Reading
+	}
+	return ledger.Step{Watermarks: []ledger.StreamWatermark{m}}
 }
 
 // Entries is the outpost's stream from first, as a link would carry it.

@@ -117,3 +117,8 @@ func (s *State) Load(data []byte) error {
 	s.Trail.records.Load(&in)
 	return in.Close()
 }
+
+// Settle records what a restore has done with some entries that earlier records may name.
+func (s *State) Settle(as Event, effect Effect, now entry.Time) {
+	s.write(now, &Record{Event: as, Effect: effect})
+}

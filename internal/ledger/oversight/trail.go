@@ -22,10 +22,13 @@ const (
 	Declined
 	// Restored marks where a restore's copy ended. Later records of the life before it are lost.
 	Restored
+	// Remade and Dropped say what a restore did with the newest entries of a last disk, from format 8 on.
+	Remade
+	Dropped
 )
 
 func (e Event) String() string {
-	return [...]string{"", "done", "refused", "asked", "approved", "declined", "restored"}[e]
+	return [...]string{"", "done", "refused", "asked", "approved", "declined", "restored", "remade", "dropped"}[e]
 }
 
 // Party is a token, and whose it is.
@@ -58,7 +61,7 @@ func (r *Record) append(dst []byte) []byte {
 }
 
 func (r *Record) read(in *wire.Reader) {
-	r.At, r.Event, r.Token, r.Label = entry.Time(in.Int()), Event(in.Below(uint64(Restored)+1)), tokens.ID(in.Uint()), string(in.Bytes())
+	r.At, r.Event, r.Token, r.Label = entry.Time(in.Int()), Event(in.Below(uint64(Dropped)+1)), tokens.ID(in.Uint()), string(in.Bytes())
 	r.readShown(in)
 	r.Subject, r.First = string(in.Bytes()), entry.Number(in.Uint())
 	r.Last, r.Life = r.First+entry.Number(in.Uint()), entry.Incarnation(in.Uint())

@@ -4,12 +4,14 @@ import (
 	"cmp"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
 // decideForBank settles a bank's new opening or deposit, within the bank's own numbers and its limit.
 func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request.Logged) {
-	if home := ba.Streams.Home; row.To.None() {
+	automatic := row.To.None()
+	if home := ba.Streams.Home; automatic {
 		named := func(number uint32) bool { return ba.Accounts.Named(entry.NewAccount(home, number)) }
 		life := ba.Recovery.Closings.Current(home)
 		if row.To = entry.NewAccount(home, ba.numberer.Next(ba.Own.Banks.Automatic(bank.Accounts, life), life, named)); row.To.None() {
@@ -24,6 +26,9 @@ func (ba *Applier) decideForBank(a *request.Answer, bank entry.Bank, row request
 	}
 	if a.Outcome = request.Refused; a.Reason == 0 {
 		a.Outcome, a.Number = request.Accepted, ba.accept(&row.Request, entry.Extras{})
+		if automatic && ba.Format.Get() >= formats.V8 {
+			ba.Recovery.NoteNumbered(row.To)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/order"
 )
@@ -73,6 +74,10 @@ func (qs *Queries) acceptedBefore(summary *Summary) ([]entry.Time, error) {
 		}
 		heard := summary.Heard[s]
 		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
+		// A restored outpost reports no clock until it has made its tail again, with at most a cover before each entry.
+		if _, cut := summary.Closings.Opener(s, closing.Uncut); heard.Clock == 0 && cut.Remade != 0 && view.Count(s) <= cut.Count+cut.Covers+2*cut.Remade {
+			heldBefore[s] = max(cut.Dated, qs.Genesis.Reading())
+		}
 	}
 	for _, span := range summary.Doubts.Spans {
 		if span.Until == 0 {

@@ -70,6 +70,8 @@ type Summary struct {
 	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
 	Recovering, CatchingUp bool
 	Rank                   uint64
+	// Remaking says that a last disk's newest entries have yet to be made again, so that Reading says nothing of what was accepted before it.
+	Remaking bool
 	// Unguarded is the most entries that have lost their keys, and must be indexed before the outpost takes payments.
 	Unguarded entry.Number
 	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.

@@ -33,6 +33,10 @@ func (rc *Restorer) Move(m *closing.Move) error {
 	}
 	rc.Mu.Lock()
 	defer rc.Mu.Unlock()
+	if m.Uncommitted != 0 {
+		rc.Log.Warn("the last disk's newest entries were never committed, as another outpost can tell, so they are dropped", "first", m.Uncommitted)
+		rc.overlookAfter(m.Uncommitted - 1)
+	}
 	switch {
 	case m.Promise != nil:
 		s.Pinned, _ = s.Frontier(rc.Order)

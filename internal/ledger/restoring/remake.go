@@ -203,6 +203,7 @@ func (rc *Restorer) EndTail(authorize func(*request.Logged) request.Reason) erro
 	if rc.Format.Get() >= formats.V7 && !s.Marked { // after a mark, the other replicas may have made more
 		s.FirstNew = append(slices.Clip(s.FirstNew), s.Closings.Name(rc.Home, max(p.last, cut)+1))
 	}
+	rc.recordTail(p)
 	s.Tail = nil
 	rc.ReopenUnclaimed()
 	return nil

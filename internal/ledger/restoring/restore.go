@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger/keying"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/ledger/paying"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/revoking"
@@ -69,6 +70,7 @@ type Restorer struct {
 	Adviser  *advising.Adviser
 	Clearer  *arriving.Clearer
 	Staged   *closing.Staged
+	Trail    *oversight.State
 	Work     *int
 }
 

@@ -68,6 +68,7 @@ func (rc *Restorer) tailOutlives(cut closing.Cut, told bool) {
 	}
 	if s.Tail != nil && (cut.Count < s.Tail.After || rc.Format.Get() < formats.V4) {
 		rc.Log.Warn("the last disk's newest entries are dropped, since an earlier restore went on without them", "entries", len(s.Tail.Entries))
+		rc.recordDropped(s.Tail, 0)
 		s.Tail = nil
 	}
 }
@@ -86,6 +87,17 @@ func (rc *Restorer) overlookAfter(last entry.Number) {
 		t.Told.Last -= entry.Number(more)
 	}
 	s.Tail = &t
+}
+
+// TailEntry is closing.Leader's. It gives none before Format8, which can't log that a tail was never committed.
+func (rc *Restorer) TailEntry(n entry.Number) (_ entry.Entry, found bool) {
+	rc.Mu.RLock()
+	defer rc.Mu.RUnlock()
+	t := rc.State.Tail
+	if t == nil || n <= t.After || n > t.After+entry.Number(t.Live()) || rc.Format.Get() < formats.V8 {
+		return entry.Entry{}, false
+	}
+	return t.Entries[n-t.After-1], true
 }
 
 // followRuling drops the doubted entries if the operator has said so. It needs the lock.

@@ -173,7 +173,7 @@ class AuditRecord:
     """From 1, with no gaps."""
     at: Timestamp | None = None
     event: str = ""
-    """"done", "refused", "asked", "approved", "declined" or "restored". A restore has lost any records between its copy's last and that mark."""
+    """"done", "refused", "asked", "approved", "declined", "restored", "remade" or "dropped". A restore has lost any records between its copy's last and "restored"."""
     call: str = ""
     actor: Actor | None = None
     role: str = ""
