@@ -88,7 +88,7 @@ type issueCommand struct {
 	Role           string  `enum:"holder,bank,gateway,auditor,upkeep,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), bank, gateway, auditor, upkeep or operator."`
 	Person         string  `placeholder:"NAME" help:"Whom an operator's token is for, so that they can ask for and give approvals. It needs the admin folder."`
 	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
-	Accounts       string  `placeholder:"30000-39999" help:"A bank's account numbers. Put commas between several ranges."`
+	Accounts       string  `placeholder:"30000-39999" help:"All of a bank's account numbers at this outpost. Put commas between several ranges."`
 	Bank           string  `placeholder:"NAME" help:"The bank's name, which is the same at every outpost. By default it keeps the one that it has."`
 	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit. A new bank needs one, and so does every bank after a restore."`
 	UnusedAccounts string  `placeholder:"35000-39999" help:"The numbers that the bank has never given out. After a restore, its openings need these, or must name their accounts."`
@@ -209,7 +209,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(env.Stderr, "Issued the %s's token %s, good at %s until %s.\n", r.Role, r.ID, at, words.Time(r.ExpiresAt))
 		if r.Accounts != "" {
-			fmt.Fprintf(env.Stderr, "The bank has the accounts %s, and %s.\n", r.Accounts, r.deposits())
+			fmt.Fprintf(env.Stderr, "The bank %s has the accounts %s, and %s.\n", cmp.Or(r.Bank, "with no name"), r.Accounts, r.deposits())
 		}
 		if r.File == "" {
 			fmt.Fprintln(w, cmp.Or(r.Link, r.Secret))

@@ -61,7 +61,7 @@ func (l *Ledger) changeBanks(c *Control) (refusal error) {
 		l.own.Books.Assign(named.Name, named.Accounts)
 		return nil
 	}
-	before := banking.State{Banks: slices.Clone(banks.Banks), Draft: banks.Draft}
+	before := banking.State{Banks: slices.Clone(banks.Banks), Draft: banks.Draft, LastID: banks.LastID}
 	if refusal = c.applyPart(l.partEnv(l.applying.Load())); refusal == nil && before.Draft != nil && banks.Draft == nil {
 		l.own.Books.Charter(named.Name, before.Draft.Accounts, &before)
 	}

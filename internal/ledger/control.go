@@ -67,6 +67,8 @@ type Control struct {
 	// Oversee needs Format7.
 	Oversee *oversight.Command `json:",omitempty"`
 
+	// Needs is the oldest format in which the command does what its sender means. It is not logged.
+	Needs Format `json:"-"`
 	// applyPart is Part, decoded.
 	applyPart func(part.Env) error
 }
@@ -210,6 +212,9 @@ func (l *Ledger) logControl(c *command, refusal error) {
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
+	if format < c.Needs {
+		return nil, ErrOldFormat
+	}
 	if format < Format7 {
 		if c.Roster != nil && c.Roster.Excuse != nil || c.NameBank != nil || c.CloseDay != nil || c.Oversee != nil || c.IssueToken != nil && c.IssueToken.NeedsFormat7() {
 			return nil, ErrOldFormat

@@ -54,6 +54,7 @@ func (s *queries) readBooks(ctx context.Context, in booksRequest, kind string, w
 			}
 		}
 		s.dateCredits(l, page.Rows)
+		callerOf(ctx).hideFormerKeys(l, page.Rows)
 		return page, addDetails(ctx, l, page.Rows)
 	})
 	return page, cursor{label: at.label, place: page.Next}.encode(), err

@@ -51,10 +51,13 @@ func (s *queries) feedOf(ctx context.Context, in *api.AccountFeedRequest) (feedS
 		accounts := who.Accounts()
 		who.ChargeAsSweep()
 		return feedSource{s.ofAccounts("feed", accounts), watch.Anything, (*ledger.Queries).FeedOfAllCursor, func(l *ledger.Queries, cursor []byte, limit int) (ledger.Page, error) {
+			feed := l.FeedOfAll
 			if in.LateDetails {
-				return l.FeedOfAllWithDetails(accounts, cursor, limit)
+				feed = l.FeedOfAllWithDetails
 			}
-			return l.FeedOfAll(accounts, cursor, limit)
+			page, err := feed(accounts, cursor, limit)
+			who.hideFormerKeys(l, page.Rows)
+			return page, err
 		}, query.ExpiryFeed{Accounts: accounts, Asked: in.Expiries}}, nil
 	}
 	account, err := s.readable(ctx, in.Account)

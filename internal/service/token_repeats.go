@@ -103,6 +103,8 @@ func (s *tokenCalls) charterOnce(ctx context.Context, in *api.IssueTokenRequest,
 		return call, s.charter(ctx, in, &claims)
 	case bank == nil:
 		return nil, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, and the bank's accounts have changed since; check them, and use a new key")
+	case in.Bank != "" && l.Holdings().NameOf(bank.Accounts) != in.Bank, in.Bank == "" && l.Handovers().Overlap(bank.Accounts):
+		return nil, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, and the accounts may have gone to another bank since; check them, and use a new key")
 	case bank.LimitLost:
 		return nil, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, and a restore may have lost later changes to the bank; "+
 			"give its present deposit limit and unused accounts, with a new key")

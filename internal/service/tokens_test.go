@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -149,4 +152,14 @@ func TestNoIssuedTokenPassesForAnAdminFolders(t *testing.T) {
 		_, err := operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleGateway, Label: label})
 		wantReason(t, err, api.ReasonMalformed)
 	}
+}
+
+func seconds(n int) *durationpb.Duration { return durationpb.New(time.Duration(n) * time.Second) }
+
+func awaitExpiry(t *testing.T, n *rig.Network, secret string) {
+	t.Helper()
+	eventually(t, "the token to expire", func() bool {
+		_, err := n.Client(0, 0, client.Config{Token: secret}).GetBalance(rig.Context(t), &api.GetBalanceRequest{Account: "earth-1:1"})
+		return client.Reason(err) == api.ReasonTokenExpired
+	})
 }

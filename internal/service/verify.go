@@ -191,6 +191,11 @@ func (s *verifier) hasEnded(t *ledger.Token) bool {
 	return t.Revoked || s.rotatedAway(t) || t.Issuer != 0 && s.node.Revoked(t.ID)
 }
 
+// isGood reports whether a record's token still works.
+func (s *verifier) isGood(t *ledger.Token) bool {
+	return s.node.TokenTime().Before(t.Expires) && !s.hasEnded(t)
+}
+
 // rotatedAway reports whether a rotation has ended all the tokens of a record's generation.
 func (s *verifier) rotatedAway(t *ledger.Token) bool {
 	return s.tokens.Ended(&token.Claims{Generation: t.Generation})

@@ -107,6 +107,11 @@ func (rs AccountRanges) At(i uint32) uint32 {
 	return 0
 }
 
+// With gives the numbers of both sets.
+func (rs AccountRanges) With(others AccountRanges) AccountRanges {
+	return RangesOf(slices.AppendSeq(slices.Collect(rs.All), others.All)...)
+}
+
 // Without gives the numbers of rs that others lacks.
 func (rs AccountRanges) Without(others AccountRanges) AccountRanges {
 	var kept []AccountRange

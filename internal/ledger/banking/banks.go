@@ -29,12 +29,16 @@ type Bank struct {
 	LimitLost bool `json:",omitempty"`
 	// Unused has the numbers that an operator has given for openings that name none, since the last restore.
 	Unused entry.AccountRanges `json:",omitzero"`
+	// Remnant says that another bank has taken some of its accounts, and it has had no token since. Its Net is then unknown. It needs format 8.
+	Remnant bool `json:",omitempty"`
 }
 
 // State is the outpost's banks.
 type State struct {
 	Banks []Bank `json:",omitempty"`
 	Draft *Draft `json:",omitempty"`
+	// LastID is at least the ID of every bank that format 8 has ended.
+	LastID uint32 `json:",omitempty"`
 
 	encoded encoding
 }
@@ -118,7 +122,7 @@ func (s *State) finish(earlier entry.Amount, format formats.Format) {
 	if grown := s.GrownBy(d.Accounts); grown != nil {
 		b = *grown
 	} else if format >= formats.V6 {
-		b.ID, b.Limit = s.nextID(), new(entry.Amount(0)) // its own limit comes in a later command, which may never arrive
+		b.ID, b.Limit = s.NextID(), new(entry.Amount(0)) // its own limit comes in a later command, which may never arrive
 	} else if slices.ContainsFunc(s.Rivals(d.Accounts), func(b Bank) bool { return b.Limit != nil }) {
 		b.Limit = new(entry.Amount(0)) // drawing the ranges anew must not lift a limit unasked
 	}
@@ -127,9 +131,9 @@ func (s *State) finish(earlier entry.Amount, format formats.Format) {
 	s.Draft = nil
 }
 
-// nextID gives an ID that no bank has had. Only a newer bank puts an end to one, so the highest so far is always among the Banks.
-func (s *State) nextID() uint32 {
-	highest := uint32(entry.MaxAccountNumber)
+// NextID gives an ID that no bank has had. Before format 8 only a newer bank put an end to one, so the highest was always among the Banks.
+func (s *State) NextID() uint32 {
+	highest := max(entry.MaxAccountNumber, s.LastID)
 	for i := range s.Banks {
 		highest = max(highest, s.Banks[i].ID)
 	}
@@ -156,9 +160,9 @@ func (s *State) Of(number uint32) *Bank {
 	return nil
 }
 
-// With gives the bank that has exactly these accounts, or nil.
+// With gives the bank that has exactly these accounts and is no Remnant, or nil.
 func (s *State) With(accounts entry.AccountRanges) *Bank {
-	if b := s.Of(accounts.At(0)); b != nil && b.Accounts == accounts {
+	if b := s.Of(accounts.At(0)); b != nil && b.Accounts == accounts && !b.Remnant {
 		return b
 	}
 	return nil
@@ -168,9 +172,9 @@ func (s *State) overlapping(accounts entry.AccountRanges) []Bank {
 	return slices.DeleteFunc(slices.Clone(s.Banks), func(b Bank) bool { return !b.Accounts.Overlaps(accounts) })
 }
 
-// GrownBy gives the bank that stays itself with these accounts, since they include all of its own and none of another's.
+// GrownBy gives the bank whose Net still counts with these accounts, since they include all of its own and none of another's.
 func (s *State) GrownBy(accounts entry.AccountRanges) *Bank {
-	if all := s.overlapping(accounts); len(all) == 1 && accounts.Includes(all[0].Accounts) {
+	if all := s.overlapping(accounts); len(all) == 1 && accounts.Includes(all[0].Accounts) && !all[0].Remnant {
 		return &all[0]
 	}
 	return nil

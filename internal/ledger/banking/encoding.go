@@ -3,6 +3,7 @@ package banking
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 )
@@ -41,6 +42,9 @@ func (s *State) JSON() (text []byte, hash uint64) {
 	}
 	if s.Draft != nil {
 		c.text = append(append(c.text, before...), marshal(s.Draft)...)
+	}
+	if s.LastID != 0 { // there is then a bank
+		c.text = strconv.AppendUint(append(c.text, `,"LastID":`...), uint64(s.LastID), 10)
 	}
 	c.text = append(c.text, '}')
 	c.current, c.hash = true, xxh3.Hash(c.text)

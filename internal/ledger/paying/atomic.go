@@ -71,7 +71,11 @@ func (ba *Applier) recallBatch(b *request.LoggedBatch, answers []request.Answer)
 	if err := ba.placeKey(b); err != nil {
 		return verdict, err
 	}
-	if verdict, err = ba.Keys.Recall(&b.Key, b.Fields, b.Rows); err != nil || verdict.Reason == request.KeyReused {
+	verdict, err = ba.Keys.Recall(&b.Key, b.Fields, b.Rows)
+	for i := range b.Rows {
+		verdict = ba.unlessInherited(verdict, b.Bank, b.Rows[i].From)
+	}
+	if err != nil || verdict.Reason == request.KeyReused {
 		return verdict, err
 	}
 	if b.RowKeys {
@@ -79,6 +83,7 @@ func (ba *Applier) recallBatch(b *request.LoggedBatch, answers []request.Answer)
 			if answers[i], err = ba.Keys.Recall(&b.Keys[i], b.Rows[i].Fields, b.Rows[i:i+1]); err != nil {
 				return verdict, err
 			}
+			answers[i] = ba.unlessInherited(answers[i], b.Bank, b.Rows[i].From)
 		}
 	}
 	if verdict.Reason == request.PossibleDuplicate {

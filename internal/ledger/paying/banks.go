@@ -40,6 +40,14 @@ func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
 	}
 }
 
+// unlessInherited keeps a bank from taking a former bank's entry for its own. The key stays used, or a retry across a handover would pay twice.
+func (ba *Applier) unlessInherited(a request.Answer, bank entry.Bank, scope entry.Account) request.Answer {
+	if a.Outcome == request.Accepted && bank.ID != 0 && ba.Format.Get() >= formats.V8 && ba.Own.Books.Assignments.Handovers(ba.Streams.Home).Before(a.Number, scope) {
+		return request.Answer{Outcome: request.Invalid, Reason: request.KeyReused, Number: a.Number}
+	}
+	return a
+}
+
 // logKeys adds to the key log those of a batch's new entries that a bank's account has made, whoever sent the batch.
 func (ba *Applier) logKeys(b *request.LoggedBatch, answers []request.Answer) (err error) {
 	banks := ba.Own.Banks

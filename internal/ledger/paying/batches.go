@@ -243,6 +243,7 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	case err != nil:
 	case found:
 		*a, err = ba.Keys.Replay(b.Bank, key, record, o.Fields, row)
+		*a = ba.unlessInherited(*a, b.Bank, o.Scope())
 	case guarding:
 		*a, err = ba.checkDuplicate(b.Bank, &o.Request)
 	}

@@ -27,7 +27,7 @@ func (b *Bookkeeper) note(n entry.Number, e *entry.Entry) error {
 		return b.Days.Note(n, e)
 	}
 	a, err := positions.AssignmentOf(b.Own.Streams.Home, n, e)
-	if err == nil {
+	if a.ByName = b.Own.Format.Get() >= formats.V8; err == nil {
 		b.Assignments.Add(a)
 	}
 	return err
@@ -78,6 +78,21 @@ func (b *Bookkeeper) Charter(name string, accounts entry.AccountRanges, before *
 	if !b.mayWrite() {
 		return
 	}
+	if b.Own.Format.Get() < formats.V8 {
+		b.charterAsFormat7(name, accounts, before)
+		return
+	}
+	c := before.Plan(name, accounts, b.holdings(), b.outpost())
+	b.Own.Banks.Follow(c, before.NextID())
+	if c.Name == "" {
+		c.Name = b.newName()
+	}
+	b.Assign(c.Name, accounts)
+	b.Assign(entry.NoBank(b.outpost()), c.Freed)
+}
+
+// charterAsFormat7 went by the banks' part, and not by the stream.
+func (b *Bookkeeper) charterAsFormat7(name string, accounts entry.AccountRanges, before *banking.State) {
 	rivals, known := before.Rivals(accounts), accounts // a restore may have lost the bank, and kept its entries
 	if grown := before.GrownBy(accounts); grown != nil && b.holdings().NameOf(accounts) == "" {
 		known = grown.Accounts

@@ -9,6 +9,7 @@ package positions
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/part"
@@ -23,12 +24,14 @@ type Assignment struct {
 	Number entry.Number
 	Stamp  entry.Stamp
 	entry.Assignment
+	// ByName says that the outpost's own assignment is from format 8 on. Until then, a bank whose accounts all got another name stayed itself.
+	ByName bool `json:",omitempty"`
 }
 
 // AssignmentOf reads entry n of a stream.
 func AssignmentOf(stream entry.Outpost, n entry.Number, e *entry.Entry) (Assignment, error) {
 	a, err := entry.ParseAssignment(e.Memo)
-	return Assignment{stream, n, e.Stamp, a}, err
+	return Assignment{Stream: stream, Number: n, Stamp: e.Stamp, Assignment: a}, err
 }
 
 // precedes reports whether the assignment sorts before a stream's entry with a stamp.
@@ -37,7 +40,11 @@ func (a *Assignment) precedes(stamp entry.Stamp, stream entry.Outpost) bool {
 }
 
 // State has the assignments of all streams that are held, each stream's in order.
-type State struct{ part.List[Assignment] }
+type State struct {
+	part.List[Assignment]
+	// found only spares Handovers its work.
+	found atomic.Pointer[foundHandovers]
+}
 
 // Cut forgets a stream's assignments after kept.
 func (s *State) Cut(stream entry.Outpost, kept entry.Number) {
@@ -59,14 +66,9 @@ func HoldingsAfter(all []Assignment, stream entry.Outpost, count entry.Number) H
 		}
 	}
 	for lot, a := range holders {
-		if a == nil {
-			continue
+		if a != nil {
+			runs[a.Bank] = append(runs[a.Bank], l.numbers(lot))
 		}
-		run := entry.AccountRange{First: l[lot].Number(), Last: entry.MaxAccountNumber}
-		if lot+1 < len(l) {
-			run.Last = l[lot+1].Number() - 1
-		}
-		runs[a.Bank] = append(runs[a.Bank], run)
 	}
 	h := make(Holdings, len(runs))
 	for name, held := range runs {
@@ -118,6 +120,15 @@ func (l lots) of(id entry.Account) (lot int) {
 		n -= half
 	}
 	return lot
+}
+
+// numbers gives a lot's account numbers, if all the lots are of one outpost.
+func (l lots) numbers(lot int) entry.AccountRange {
+	run := entry.AccountRange{First: l[lot].Number(), Last: entry.MaxAccountNumber}
+	if lot+1 < len(l) {
+		run.Last = l[lot+1].Number() - 1
+	}
+	return run
 }
 
 // span gives the lots of an assignment's accounts.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +20,9 @@ import (
 const DefaultSpan = 1 << 20
 
 // cacheVersion is part of every key, so a release that sums differently ignores the files of this one.
-const cacheVersion = 1
+const cacheVersion = 2
 
-// Cache keeps on disk the flows of each whole span of a stream, and the balances that each assignment has moved.
+// Cache keeps on disk the flows of each whole span of a stream, and the positions just after an assignment.
 //
 // It only saves time, and is no part of the replicated state or of a snapshot. Each file has a hash of all that its sums rest on,
 // so none outlasts a restore that changes them. A file that is missing, stale or damaged is worked out again, and no error is reported.
@@ -61,7 +62,7 @@ func (c *Cache) Due(assignments []Assignment, final []entry.Number) bool {
 // a catch-up makes them final would add a quarter to its CPU (journal/positions.md), and a read sums what it finds missing.
 func (c *Cache) Rest() time.Duration { return time.Duration(c.span) * 4 * time.Microsecond }
 
-// Work sums one span that has become final, or else the new assignments. Only one goroutine at a time may call it.
+// Work sums one span that has become final, or else the positions after the newest assignment. Only one goroutine at a time may call it.
 func (c *Cache) Work(h *History) {
 	for s, count := range h.Final {
 		if next := entry.Number(c.spans[s].Load()) + 1; next*c.span <= count {
@@ -70,10 +71,13 @@ func (c *Cache) Work(h *History) {
 			return
 		}
 	}
-	r, next := c.reader(h), int(c.assigned.Load())
-	for ; next < len(h.Assignments) && h.Assignments[next].Number <= h.Final[h.Assignments[next].Stream]; next++ {
-		if a := &h.Assignments[next]; h.Final[a.Stream]-a.Number < 4*c.span { // an old one's entries may be cold
-			_, _ = r.movedBy(a)
+	next := int(c.assigned.Load())
+	for next < len(h.Assignments) && h.Assignments[next].Number <= h.Final[h.Assignments[next].Stream] {
+		next++
+	}
+	if r := c.reader(h); len(r.order) > 0 {
+		if a := &r.order[len(r.order)-1]; h.Final[a.Stream]-a.Number < 4*c.span { // an old one's entries may be cold
+			_, _, _ = r.heldAfter(a)
 		}
 	}
 	c.assigned.Store(int64(next))
@@ -90,8 +94,8 @@ func (r *reader) spanFlows(s entry.Outpost, end entry.Number) (flows, error) {
 	})
 }
 
-// movedBy gives the balances that an assignment takes from other parties.
-func (r *reader) movedBy(a *Assignment) (flows, error) {
+// heldAfter gives each party's position just after an assignment, and the history up to there.
+func (r *reader) heldAfter(a *Assignment) (positions []entry.Amount, prefix []entry.Number, _ error) {
 	prefix, err := r.prefixTo(a)
 	var chains []byte
 	for s := 0; s < len(prefix) && err == nil; s++ {
@@ -101,23 +105,27 @@ func (r *reader) movedBy(a *Assignment) (flows, error) {
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return r.kept(fmt.Sprintf("moved-%02d-%d", a.Stream, a.Number), chains, func() (flows, entry.Stamp, error) {
-		moved, err := r.scanMoved(a, prefix)
-		return moved, a.Stamp, err
+	held, err := r.kept(fmt.Sprintf("held-%02d-%d", a.Stream, a.Number), chains, func() (flows, entry.Stamp, error) {
+		sums, err := r.sumBalances(prefix)
+		held := flows{} // as if each party had brought its position in
+		for p, sum := range sums {
+			if party(p) >= firstBank && sum != 0 {
+				held[[2]party{cash, party(p)}] = entry.Total{Lo: uint64(sum)}
+			}
+		}
+		return held, a.Stamp, err
 	})
+	positions = make([]entry.Amount, len(r.names))
+	held.book(positions, 1)
+	return positions, prefix, err
 }
 
 // kept gives the sums in a file, or else works them out and writes it. They rest on the entries that chains stands for, and on the assignments up to a stamp.
 func (r *reader) kept(name string, chains []byte, work func() (flows, entry.Stamp, error)) (flows, error) {
 	key := func(last entry.Stamp) uint64 {
-		text := slices.Clone(chains)
-		for i := 0; i < len(r.order) && r.order[i].Stamp <= last; i++ {
-			a := &r.order[i]
-			text = wire.Bytes(wire.Words(text, uint64(a.Stream), uint64(a.Stamp), uint64(a.First), uint64(a.Last)), a.Bank)
-		}
-		return xxh3.HashSeed(text, cacheVersion)
+		return xxh3.HashSeed(chains, r.hashes[sort.Search(len(r.order), func(i int) bool { return r.order[i].Stamp > last })])
 	}
 	in := wire.Reader{Rest: r.cache.read(name)}
 	if last := entry.Stamp(in.Int()); in.Uint() == key(last) {

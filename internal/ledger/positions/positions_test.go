@@ -1,6 +1,7 @@
 package positions_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,34 +22,43 @@ func name(o *Outpost, bank entry.Bank, name string) error {
 
 // byHand goes through the history an entry at a time. place says whether a row lies before the period, in it or after it.
 func byHand(rows []ledger.Row, place func(*ledger.Row) int) map[string]entry.Amount {
-	figures, owners, balances := map[string]entry.Amount{}, map[entry.Account]string{}, map[entry.Account]entry.Amount{}
-	owner := func(id entry.Account) string {
-		if name, given := owners[id]; given {
-			return name
+	figures := map[string]entry.Amount{}
+	// follow gives the balances and the owners after the rows up to a place.
+	follow := func(last int, each func(row *ledger.Row, owner func(entry.Account) string)) (map[entry.Account]entry.Amount, func(entry.Account) string) {
+		owners, balances := map[entry.Account]string{}, map[entry.Account]entry.Amount{}
+		owner := func(id entry.Account) string { return cmp.Or(owners[id], entry.NoBank(outposts[id.Home()])) }
+		for i := range rows {
+			row := &rows[i]
+			if place(row) > last {
+				continue
+			}
+			if a, err := entry.ParseAssignment(row.Memo); err == nil {
+				for n := a.First; n <= a.Last; n++ {
+					owners[Account(row.Outpost, n)] = a.Bank
+				}
+			}
+			balances[row.From] -= row.Amount
+			balances[row.To] += row.Amount
+			each(row, owner)
 		}
-		return entry.NoBank(outposts[id.Home()])
+		return balances, owner
 	}
-	for i := range rows {
-		row := &rows[i]
-		add := func(bank, what string, amount entry.Amount) {
-			switch place(row) {
-			case -1:
-				figures[bank+" opening"] += amount
-			case 0:
-				figures[bank+" "+what] += amount
-			case 1:
-				return
+	for last, end := range map[int]string{-1: " opening", 0: " closing"} {
+		balances, owner := follow(last, func(*ledger.Row, func(entry.Account) string) {})
+		for id, balance := range balances {
+			if !id.None() {
+				figures[owner(id)+end] += balance
+				figures[owner(id)+" moved"] += entry.Amount(2*last+1) * balance
 			}
-			figures[bank+" closing"] += amount
 		}
-		switch a, _ := entry.ParseAssignment(row.Memo); {
-		case row.Kind == entry.Assign:
-			for n := a.First; n <= a.Last; n++ {
-				id := Account(row.Outpost, n)
-				add(owner(id), "moved", -balances[id])
-				add(a.Bank, "moved", balances[id])
-				owners[id] = a.Bank
-			}
+	}
+	add := func(bank, what string, amount entry.Amount) {
+		figures[bank+" "+what] += amount
+		figures[bank+" moved"] -= amount
+	}
+	follow(1, func(row *ledger.Row, owner func(entry.Account) string) {
+		switch {
+		case place(row) != 0 || row.Amount == 0:
 		case row.From.None():
 			add(owner(row.To), "funding", row.Amount)
 		case row.To.None():
@@ -57,9 +67,7 @@ func byHand(rows []ledger.Row, place func(*ledger.Row) int) map[string]entry.Amo
 			add(owner(row.From), "to "+owner(row.To), -row.Amount)
 			add(owner(row.To), "from "+owner(row.From), row.Amount)
 		}
-		balances[row.From] -= row.Amount
-		balances[row.To] += row.Amount
-	}
+	})
 	maps.DeleteFunc(figures, func(_ string, amount entry.Amount) bool { return amount == 0 })
 	return figures
 }
@@ -169,7 +177,7 @@ func TestTheStreamFollowsEveryChangeOfTheBanks(t *testing.T) {
 	o.Charter("5-19,50-50")
 	Want(t, "one that has grown", holdings(o), "map[mars/bank-2:30-39 red:5-19,50-50]")
 	last := o.Charter("15-34")
-	Want(t, "one in place of both", holdings(o), "map[mars/bank-3:15-34 mars/other:5-14,35-39,50-50]")
+	Want(t, "one in place of both", holdings(o), "map[mars/bank-3:15-34 mars/other:35-39 red:5-14,50-50]")
 	for _, bad := range []string{"", "Red", "mars/other", "red has 1-2", "=1+1"} {
 		Want(t, "whether the name is refused: "+bad, name(o, last, bad) != nil, true)
 	}
@@ -196,4 +204,22 @@ func TestOldBanksAreRecordedOnceEveryOutpostIsUpgraded(t *testing.T) {
 		o.UntilSnapshot()
 		o.Crash()
 	}
+}
+
+// After a restore the banks' part may have a bank that the stream has since split.
+func TestACharterTakesOnlyWhatTheStreamSays(t *testing.T) {
+	o := NewFoundedOutposts(t)[Mars]
+	Must(t, name(o, o.Charter("100-199"), "ares"))
+	stale, all := o.Banks(), o.Holdings()
+	all["north"], all["south"], all["ares"] = ranges(t, "100-149"), ranges(t, "150-199"), entry.AccountRanges{}
+	for _, given := range []string{"north", ""} {
+		c := stale.Plan(given, all["north"], all, "mars")
+		Want(t, "the name, and the accounts that change hands", fmt.Sprint(c.Name, " ", c.Leaving.Count()), "north 0")
+	}
+}
+
+func ranges(t *testing.T, text string) entry.AccountRanges {
+	accounts, err := entry.ParseAccountRanges(text)
+	Must(t, err)
+	return accounts
 }

@@ -2,9 +2,11 @@ package positions
 
 import (
 	"math"
-	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -41,6 +43,14 @@ func (f flows) add(more flows) {
 	}
 }
 
+// book adds the flows to the parties' positions, or with a sign of -1 takes them away. Sums may wrap on the way, and the results fit.
+func (f flows) book(positions []entry.Amount, sign entry.Amount) {
+	for pair, sum := range f {
+		positions[pair[0]] -= sign * entry.Amount(sum.Lo)
+		positions[pair[1]] += sign * entry.Amount(sum.Lo)
+	}
+}
+
 // reader answers one question about a History.
 type reader struct {
 	*History
@@ -51,9 +61,8 @@ type reader struct {
 	// names is by party.
 	names   []string
 	parties map[string]party
-	// sums is the balances by lot after the entries of summed, or nil. Assignments often lie close together.
-	sums   []entry.Amount
-	summed []entry.Number
+	// hashes[i] stands for the first i of order.
+	hashes []uint64
 }
 
 func (c *Cache) reader(h *History) *reader {
@@ -69,8 +78,13 @@ func (c *Cache) reader(h *History) *reader {
 	for _, outpost := range h.Names {
 		name(entry.NoBank(outpost))
 	}
+	r.hashes = append(make([]uint64, 0, len(r.order)+1), cacheVersion)
+	var text []byte
 	for i := range r.order {
-		name(r.order[i].Bank)
+		a := &r.order[i]
+		name(a.Bank)
+		text = wire.Bytes(wire.Words(text[:0], uint64(a.Stream), uint64(a.Stamp), uint64(a.First), uint64(a.Last)), a.Bank)
+		r.hashes = append(r.hashes, xxh3.HashSeed(text, r.hashes[i]))
 	}
 	return r
 }
@@ -158,148 +172,16 @@ func (r *reader) streamFlows(s entry.Outpost, after, upTo entry.Number) (flows, 
 	return sums, nil
 }
 
-// change is what some entries do to the parties.
-type change struct {
-	flows flows
-	// moved is by party: the balances that assignments have brought it, less those that they have taken.
-	moved []entry.Amount
-}
-
-// net gives what the change adds to each party's position. Sums may wrap on the way, and the results fit.
-func (c *change) net() []entry.Amount {
-	net := slices.Clone(c.moved)
-	for pair, sum := range c.flows {
-		net[pair[0]] -= entry.Amount(sum.Lo)
-		net[pair[1]] += entry.Amount(sum.Lo)
-	}
-	return net
-}
-
 // between sums the final entries that one cut has and another lacks.
-func (r *reader) between(after, upTo []entry.Number) (*change, error) {
+func (r *reader) between(after, upTo []entry.Number) (flows, error) {
 	byStream := make([]flows, len(after))
 	err := r.EachStream(func(s entry.Outpost) (err error) {
 		byStream[s], err = r.streamFlows(s, after[s], upTo[s])
 		return err
 	})
-	c := &change{flows{}, make([]entry.Amount, len(r.names))}
+	all := flows{}
 	for _, sums := range byStream {
-		c.flows.add(sums)
+		all.add(sums)
 	}
-	for i := 0; i < len(r.order) && err == nil; i++ {
-		if a := &r.order[i]; after[a.Stream] < a.Number && a.Number <= upTo[a.Stream] {
-			var moved flows
-			moved, err = r.movedBy(a)
-			for pair, sum := range moved {
-				c.moved[pair[0]] -= entry.Amount(sum.Lo)
-				c.moved[pair[1]] += entry.Amount(sum.Lo)
-			}
-		}
-	}
-	return c, err
-}
-
-// storedBefore gives the last stored balances up to a position, by lot, and the cut that they follow.
-func (r *reader) storedBefore(position entry.Position) ([]entry.Amount, []entry.Number, error) {
-	set, point, err := r.Archive.SetBefore(position)
-	if err != nil {
-		return nil, nil, err
-	}
-	sums := make([]entry.Amount, len(r.lots))
-	err = r.Archive.EachBalance(set, 0, math.MaxUint32, func(id entry.Account, balance entry.Amount) bool {
-		sums[r.lots.of(id)] += balance
-		return true
-	})
-	return sums, point.Counts, err
-}
-
-// sumUpTo brings r.sums to the end of a prefix of the history.
-func (r *reader) sumUpTo(prefix []entry.Number) error {
-	position, had := history.PositionOf(prefix), history.PositionOf(r.summed)
-	set, _, err := r.Archive.SetBefore(position)
-	if err == nil && (r.sums == nil || had < set.Position || had > position) {
-		r.sums, r.summed, err = r.storedBefore(position)
-	}
-	if err != nil {
-		r.sums = nil
-		return err
-	}
-	byStream := make([][]entry.Amount, len(prefix))
-	err = r.EachStream(func(s entry.Outpost) error {
-		sums := make([]entry.Amount, len(r.lots))
-		byStream[s] = sums
-		return r.Scan(s, entry.Range{First: r.summed[s] + 1, Last: prefix[s]}, func(entries []entry.Entry) {
-			for i := range entries {
-				sums[r.lots.of(entries[i].From)] -= entries[i].Amount
-				sums[r.lots.of(entries[i].To)] += entries[i].Amount
-			}
-		})
-	})
-	if err != nil {
-		return err
-	}
-	for _, sums := range byStream {
-		for lot, sum := range sums {
-			r.sums[lot] += sum
-		}
-	}
-	r.summed = prefix
-	return nil
-}
-
-// prefixTo gives the history up to an assignment.
-func (r *reader) prefixTo(a *Assignment) ([]entry.Number, error) {
-	prefix := make([]entry.Number, len(r.Final))
-	return prefix, r.EachStream(func(s entry.Outpost) (err error) {
-		stamp := a.Stamp
-		if s > a.Stream {
-			stamp--
-		}
-		prefix[s], err = r.View.CountAt(s, stamp)
-		prefix[s] = min(prefix[s], r.Final[s])
-		return err
-	})
-}
-
-// scanMoved works out the balances that an assignment takes from other parties. prefix is the history up to it.
-func (r *reader) scanMoved(a *Assignment, prefix []entry.Number) (flows, error) {
-	if err := r.sumUpTo(prefix); err != nil {
-		return nil, err
-	}
-	o, moved := r.firstOwners(), flows{}
-	r.reach(o, a.Stamp, a.Stream)
-	for lot, end := r.lots.span(a); lot < end; lot++ {
-		moved.add(flows{{o.of[lot], r.parties[a.Bank]}: {Lo: uint64(r.sums[lot])}})
-	}
-	return moved, nil
-}
-
-// positionsAt gives each party's position after a cut of final entries. A cut by dates is no prefix of the history, so
-// from the stored balances some streams go forwards and some back.
-func (r *reader) positionsAt(cut []entry.Number) ([]entry.Amount, error) {
-	sums, stored, err := r.storedBefore(history.PositionOf(cut))
-	if err != nil {
-		return nil, err
-	}
-	o := r.firstOwners()
-	if i := slices.IndexFunc(r.order, func(a Assignment) bool { return a.Number > stored[a.Stream] }); i >= 0 {
-		o.due = r.order[:i]
-	}
-	r.reach(o, math.MaxInt64, 0)
-	forwards, err := r.between(stored, cut)
-	if err != nil {
-		return nil, err
-	}
-	back, err := r.between(cut, stored)
-	if err != nil {
-		return nil, err
-	}
-	positions := forwards.net()
-	for p, net := range back.net() {
-		positions[p] -= net
-	}
-	for lot, sum := range sums {
-		positions[o.of[lot]] += sum
-	}
-	return positions, nil
+	return all, err
 }

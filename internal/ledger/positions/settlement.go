@@ -26,7 +26,7 @@ type Position struct {
 	Opening, Closing entry.Amount
 	// Funding is its deposits and opening balances, less its withdrawals. Covered is what restores have brought in for lost credits.
 	Funding, Covered entry.Amount
-	// Moved is the balances of the accounts that it has gained, less those of the accounts that it has lost.
+	// Moved is the balances of the accounts that it has gained, less those of the accounts that it has lost. It is whatever the other figures leave unexplained.
 	Moved entry.Amount
 	// Paid and Received leave out payments between its own accounts.
 	Paid, Received entry.Total
@@ -45,11 +45,21 @@ func (c *Cache) Settle(h *History, after, upTo []entry.Number) (s Settlement, _ 
 	if err != nil {
 		return s, err
 	}
-	banks := make([]Position, len(r.names))
-	for p, net := range within.net() {
-		banks[p] = Position{Bank: r.names[p], Opening: closing[p] - net, Closing: closing[p], Moved: within.moved[p]}
+	unmoved := slices.Clone(closing)
+	within.book(unmoved, -1)
+	opening := unmoved
+	if moved, err := r.mayHaveMoved(after, upTo); err != nil {
+		return s, err
+	} else if moved {
+		if opening, err = r.positionsAt(after); err != nil {
+			return s, err
+		}
 	}
-	for pair, gross := range within.flows {
+	banks := make([]Position, len(r.names))
+	for p := range banks {
+		banks[p] = Position{Bank: r.names[p], Opening: opening[p], Closing: closing[p], Moved: unmoved[p] - opening[p]}
+	}
+	for pair, gross := range within {
 		switch from, to := &banks[pair[0]], &banks[pair[1]]; {
 		case pair[0] == cash:
 			to.Funding += entry.Amount(gross.Lo)
@@ -59,7 +69,7 @@ func (c *Cache) Settle(h *History, after, upTo []entry.Number) (s Settlement, _ 
 			from.Funding -= entry.Amount(gross.Lo)
 		case from != to:
 			from.Paid, to.Received = from.Paid.Plus(gross), to.Received.Plus(gross)
-			back, mutual := within.flows[[2]party{pair[1], pair[0]}]
+			back, mutual := within[[2]party{pair[1], pair[0]}]
 			if s.Flows = append(s.Flows, Flow{from.Bank, to.Bank, gross, back}); !mutual {
 				s.Flows = append(s.Flows, Flow{to.Bank, from.Bank, back, gross})
 			}
@@ -81,6 +91,16 @@ func (c *Cache) Settle(h *History, after, upTo []entry.Number) (s Settlement, _ 
 	slices.SortFunc(s.Banks, func(a, b Position) int { return cmp.Compare(a.Bank, b.Bank) })
 	slices.SortFunc(s.Flows, func(a, b Flow) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 	return s, nil
+}
+
+// mayHaveMoved reports whether an assignment lies in a period, or so near its ends that the flows don't explain the positions.
+func (r *reader) mayHaveMoved(after, upTo []entry.Number) (bool, error) {
+	for _, cut := range [][]entry.Number{after, upTo} {
+		if tidy, err := r.tidy(cut); !tidy {
+			return true, err
+		}
+	}
+	return len(r.assignedIn(after)) != len(r.assignedIn(upTo)), nil
 }
 
 // Only leaves out the rows that are not about one bank.

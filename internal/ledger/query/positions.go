@@ -48,3 +48,9 @@ func (qs *Queries) Holdings() positions.Holdings {
 	positions.Part.Read(qs, func(s *positions.State) { all = s.Items() })
 	return positions.HoldingsAfter(all, qs.Home, unbounded)
 }
+
+// Handovers gives the accounts that have gone from one bank to another at this outpost.
+func (qs *Queries) Handovers() (h positions.Handovers) {
+	positions.Part.Read(qs, func(s *positions.State) { h = s.Handovers(qs.Home) })
+	return h
+}
