@@ -112,7 +112,7 @@ func TestARestoreFromBeforeTheRuleTakesItFromOtherOutposts(t *testing.T) {
 }
 
 func TestTheTrailAndTheRuleBeginAfterAnUpgrade(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	u.run("token issue --role operator --at mars --label earlier --out earlier.token", 0, "")
 	var issued struct{ ID string }
 	u.check(json.Unmarshal(u.run("token issue --role gateway --at mars --json", 0, ""), &issued))

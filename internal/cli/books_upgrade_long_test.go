@@ -14,7 +14,7 @@ import (
 )
 
 func TestTheLastReleasesBanksGetPositionsNamesAndDays(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	const issue = "token issue --role bank --at mars --accounts 1-99 --timeout 2m"
 	u.runInstalled(issue + " --deposit-limit 100.00 --out old.token")
 	u.runInstalled("account deposit mars:1 40.00 --token-file old.token")

@@ -35,7 +35,7 @@ func (u *upgrade) wipe(replica string) {
 }
 
 func TestTheLastReleasesFilesBecomeColdThroughWipesAndARestore(t *testing.T) {
-	u := &upgrade{operator: newOperator(t), old: labtest.PreviousRelease(t), new: labtest.Binary(t)}
+	u := &upgrade{operator: newOperator(t), old: labtest.SixthRelease(t), new: labtest.Binary(t)}
 	u.describeAgeingMars()
 	u.install(u.old)
 	u.upInstalled()

@@ -54,7 +54,7 @@ func TestOutpostsThatDifferInTheirCurrencyRaiseAnAlarm(t *testing.T) {
 
 // The sixth release can't read such a file. Its replicas would count as sick, and `replica restart` would refuse to upgrade them.
 func TestACurrencyIsNamedOnlyOnceTheReplicasHereAreUpgraded(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	u.upgradeAll("earth")
 	u.run("currency EUR", 1, "upgrade every replica of mars first")
 	u.run("currency", 0, "has not named")

@@ -63,7 +63,7 @@ func TestAPaymentFilesReferencesReachTheOtherBankThroughABlackout(t *testing.T) 
 }
 
 func TestDetailsWaitForTheUpgradeAndAnOldRunPaysOnce(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	u.writeSuppliers("mars:1", "earth:1")
 	whole, err := os.ReadFile(u.path("suppliers.xml"))
 	u.check(err)

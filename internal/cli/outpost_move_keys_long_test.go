@@ -125,7 +125,7 @@ func TestAMoveBringsBackNoKeyThatAnotherAdminFolderEnded(t *testing.T) {
 }
 
 func TestAMoveBesideThePreviousReleaseBringsBackNoEndedKey(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	u.run("pay mars:1 earth:1 9.00 --wait final --timeout 2m", 0, "")
 	thief := u.stealAndEnd()
 	u.awaitKeys()
@@ -147,7 +147,7 @@ func TestAMoveBesideThePreviousReleaseBringsBackNoEndedKey(t *testing.T) {
 }
 
 func TestLimitAMoveBesideThePreviousReleaseKeepsKeysThatEndedUnheard(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	u.run("fault blackout mars", 0, "")
 	thief := u.stealAndEnd()
 	u.loseMarsSite()

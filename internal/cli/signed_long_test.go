@@ -168,7 +168,7 @@ func TestAMoveEndsTheOldSitesReceipts(t *testing.T) {
 }
 
 func TestANetworkOfThePreviousReleaseSignsOnceItIsUpgradedAndRotated(t *testing.T) {
-	u := newUpgrade(t, labtest.PreviousRelease(t))
+	u := newUpgrade(t, labtest.SixthRelease(t))
 	var old struct{ ID string }
 	u.check(json.Unmarshal(u.runInstalled("pay mars:1 ceres:1 1.00 --json --wait final"), &old))
 	u.runInstalled("keys rotate mars --timeout 2m")

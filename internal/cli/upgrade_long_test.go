@@ -343,7 +343,8 @@ func TestRollingUpgradeUnderLoadWithMarsDark(t *testing.T) {
 
 func TestANetworkThatAReleaseStoppedOpensWithTheSameHashes(t *testing.T) {
 	t.Run("fourth", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.FourthRelease(t))) })
-	t.Run("sixth", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.PreviousRelease(t))) })
+	t.Run("sixth", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.SixthRelease(t))) })
+	t.Run("seventh", func(t *testing.T) { upgradeWhileStopped(newUpgrade(t, labtest.PreviousRelease(t))) })
 }
 
 func upgradeWhileStopped(u *upgrade) {

@@ -7,8 +7,11 @@ import (
 	"testing"
 )
 
-// PreviousRelease builds the program that wrote format 6, the only one that may run beside this one.
-func PreviousRelease(t testing.TB) string { return Release(t, "09e19816") }
+// PreviousRelease builds the program that wrote format 7, the only one that may run beside this one.
+func PreviousRelease(t testing.TB) string { return Release(t, "46dfa334") }
+
+// SixthRelease builds the program that wrote format 6, for the tests of what an outpost gains as it leaves that format.
+func SixthRelease(t testing.TB) string { return Release(t, "09e19816") }
 
 // FourthRelease builds the program that wrote format 4, for the tests of data and folders that it left.
 func FourthRelease(t testing.TB) string { return Release(t, "6cd1a65") }
