@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
@@ -144,24 +145,30 @@ func (c *localChange) Receive(message any) error {
 		return err
 	}
 	c.file = c.folder.NewUnsent()
-	c.keep(", with an unknown outcome")
+	if err := c.keep(", with an unknown outcome"); err != nil {
+		c.record = nil
+		return rpc.Problemf(api.ReasonRejected, "nothing was changed, since the replica can't keep a record of it for the audit trail: %v", err)
+	}
 	return nil
 }
 
 // Send is how a handler says that it has succeeded, even if its caller has hung up.
 func (c *localChange) Send(message any) error {
 	if c.done = true; c.record != nil {
-		c.keep("")
+		if err := c.keep(""); err != nil {
+			c.log.Warn("a record for the audit trail will have an unknown outcome if the replica crashes now", "call", c.call.act.Call, "err", err)
+		}
 	}
 	return c.ServerStream.Send(message)
 }
 
-func (c *localChange) keep(outcome string) {
+func (c *localChange) keep(outcome string) error {
 	c.record = &api.RecordUpkeepRequest{Replica: c.folder.Name() + outcome, Token: c.call.who.ID.String(), Act: c.call.act.Append(nil)}
-	data, _ := c.record.MarshalVT()            // it fails only for a buffer of the wrong size
-	if err := c.file.Write(data); err != nil { // the call may be the rescue from a full disk
-		c.log.Warn("a record for the audit trail is only in memory until there is a majority", "call", c.call.act.Call, "token", c.record.Token, "err", err)
+	data, _ := c.record.MarshalVT() // it fails only for a buffer of the wrong size
+	if most := rpc.MaxRequestBytes(apiconnect.LedgerRecordUpkeepProcedure); len(data) > most {
+		return fmt.Errorf("the record has %d bytes, and the leader takes %d", len(data), most)
 	}
+	return c.file.Write(data)
 }
 
 // deliverUnsent sends the records that an earlier process has left.
@@ -199,8 +206,12 @@ func (s *trailCalls) deliver(in *api.RecordUpkeepRequest, file folder.Unsent) {
 			_, problem := s.peers.peer(leader).Do(context.Background(), &rpc.Call{
 				Procedure: apiconnect.LedgerRecordUpkeepProcedure, Token: secret, Request: in, Response: &api.Done{}, Deadline: time.Now().Add(forwardLimit),
 			})
-			if problem == nil || problem.Reason == api.ReasonMalformed || problem.Reason == api.ReasonTooLarge || problem.Reason == api.ReasonRejected {
+			switch {
+			case problem == nil:
 				file.Forget()
+				return
+			case problem.Reason == api.ReasonMalformed, problem.Reason == api.ReasonTooLarge:
+				s.log.Error("the leader refuses a record for the audit trail, so it stays in its file", "file", file, "err", problem)
 				return
 			}
 		}
