@@ -916,6 +916,7 @@ type LedgerClient interface {
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
 	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
+	// A token may only remove replicas. `meridian replica add` adds one, with the admin folder's key.
 	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
 	// TakeOver has the replicas of one building go on without the other half of their outpost. Each survivor needs the call, which answers once the
 	// takeover has finished. It is taken only from `meridian replica takeover`, run on a folder that has the outpost's key. A repeat is harmless.
@@ -1129,6 +1130,7 @@ type LedgerHandler interface {
 	RotateKeys(context.Context, *api.RotateKeysRequest) (*api.Keys, error)
 	// SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
 	// follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
+	// A token may only remove replicas. `meridian replica add` adds one, with the admin folder's key.
 	SetReplicas(context.Context, *api.SetReplicasRequest) (*api.Done, error)
 	// TakeOver has the replicas of one building go on without the other half of their outpost. Each survivor needs the call, which answers once the
 	// takeover has finished. It is taken only from `meridian replica takeover`, run on a folder that has the outpost's key. A repeat is harmless.

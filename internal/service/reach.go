@@ -39,7 +39,7 @@ func (s *peers) watchReach(ctx context.Context, slot network.Slot) {
 
 // connects uses a new connection, since an old one may have outlasted a firewall's change, or died in it unseen.
 func (s *peers) connects(ctx context.Context, slot network.Slot) bool {
-	fresh := s.peer(slot).Another()
+	fresh := s.sites.Load().peers[slot].previous.Another() // it sends no token, and either release answers there
 	defer fresh.Close()
 	return answers(ctx, fresh)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -17,6 +18,13 @@ type alone struct{ Node }
 func (alone) Standing() raftgroup.Status { return raftgroup.Status{} }
 
 // Its machine may have gone silent, and a payment that is sent down such a connection hangs.
+func (alone) Summary() *ledger.Summary { return nil }
+
+func siteOf(other *httptest.Server) *sites {
+	only := route{Peer: rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}
+	return &sites{peers: []routes{{only, only}}}
+}
+
 func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
 	t.Parallel()
 	closed, other := make(chan struct{}, 1), httptest.NewUnstartedServer(http.NotFoundHandler())
@@ -28,7 +36,7 @@ func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
 	other.Start()
 	defer other.Close()
 	s := &peers{local: &local{node: alone{}}}
-	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
+	s.sites.Store(siteOf(other))
 	if !answers(t.Context(), s.peer(0)) {
 		t.Fatal("there is no connection to begin with")
 	}
@@ -45,8 +53,8 @@ func TestAnOpenConnectionDoesNotShowThatAPortCanBeReached(t *testing.T) {
 	t.Parallel()
 	other := httptest.NewServer(http.NotFoundHandler())
 	defer other.Close()
-	s := new(peers)
-	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
+	s := &peers{local: &local{node: alone{}}}
+	s.sites.Store(siteOf(other))
 	defer s.peer(0).Close()
 	if !answers(t.Context(), s.peer(0)) || !s.connects(t.Context(), 0) {
 		t.Fatal("the open port is not reached")

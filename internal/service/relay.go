@@ -27,15 +27,15 @@ import (
 // relayPing is how soon a relay notices that its replica has gone silent.
 const relayPing = time.Second
 
-// newRelay passes whole requests to the other replica at address. It uses HTTP/2, which gRPC needs.
-func (s *peers) newRelay(address string, config *tls.Config) http.Handler {
-	target := &url.URL{Scheme: "https", Host: address}
+// newRelay passes whole requests to another replica. It uses HTTP/2, which gRPC needs.
+func (s *peers) newRelay(to rpc.Endpoint, config *tls.Config) http.Handler {
+	target := &url.URL{Scheme: "https", Host: to.Address}
 	transport := &http.Transport{
 		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: front.IdleTimeout / 2,
 		DialContext: hosts.DialContext, DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: relayPing, PingTimeout: relayPing},
 	}
 	transport.Protocols.SetHTTP2(true)
-	if network.IsLoopback(address) {
+	if !to.TLS {
 		target.Scheme = "http"
 		transport.Protocols.SetUnencryptedHTTP2(true)
 	}
@@ -106,5 +106,5 @@ func (s *writing) relay(leader network.Slot, w http.ResponseWriter, r *http.Requ
 		return
 	}
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	s.peers.sites.Load().relays[leader].ServeHTTP(w, r)
+	s.peers.route(leader).relay.ServeHTTP(w, r)
 }

@@ -19,7 +19,7 @@ func (s *controls) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) 
 	for _, r := range in.Replicas {
 		replicas = append(replicas, network.Replica{API: r.Api, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
 	}
-	err := s.folder.SetReplicas(replicas)
+	err := s.folder.SetReplicas(replicas, callerOf(ctx).Direct)
 	s.audit(callerOf(ctx), apiconnect.LedgerSetReplicasProcedure, in, "error", err)
 	if err != nil {
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)

@@ -157,7 +157,7 @@ type service struct {
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.
-// It uses TLS unless the replica's API address is loopback.
+// It requires TLS unless the replica's API address is loopback.
 func Serve(ctx context.Context, config Config) error {
 	r := config.Replica
 	s, err := newService(ctx, config)
@@ -171,12 +171,11 @@ func Serve(ctx context.Context, config Config) error {
 		}
 	}
 	server := &front.Server{Handler: allowReplicaOrigins(s.routes(config.Console)), Connections: s.shares.Connections(), Memory: config.Memory, Log: s.log}
-	if !network.IsLoopback(r.Self().API) {
-		server.TLS = r.TLS.Server()
-		server.TLS.NextProtos = []string{"h2", "http/1.1"}
-	}
+	server.TLS, server.AlsoPlain = r.TLS.Server(), network.IsLoopback(r.Self().API)
+	server.TLS.NextProtos = []string{"h2", "http/1.1"}
 	go s.shares.Sweep(ctx, s.node, s.verifier.endedByRotation, s.log)
 	go s.verifier.awaitCatchUp(ctx)
+	r.ReserveForRecords()
 	go s.handlers.deliverUnsent(r.Unsent())
 	for slot := range network.Slot(network.MaxReplicas) {
 		if slot != r.Slot {
@@ -185,7 +184,7 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	err = server.Serve(context.WithValue(ctx, serviceKey{}, s), listener, stopTimeout)
 	for _, p := range s.peers.sites.Load().peers {
-		p.Close()
+		p.close()
 	}
 	return err
 }

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"unicode/utf8"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
 // SetReplicas writes the outpost's replicas into the folder's network file. It adds and removes replicas, and moves none.
-func (r *Replica) SetReplicas(replicas []network.Replica) error {
+// Replicas and clients send tokens to those addresses, so without mayAdd it only removes replicas.
+func (r *Replica) SetReplicas(replicas []network.Replica, mayAdd bool) error {
 	r.installing.Lock()
 	defer r.installing.Unlock()
 	was, err := r.RereadNetwork()
@@ -22,10 +24,20 @@ func (r *Replica) SetReplicas(replicas []network.Replica) error {
 	if err := errors.Join(n.CheckSlotsOf(was), n.Check()); err != nil {
 		return err
 	}
-	for slot := range was.Outposts[r.Home].Listed().All() {
-		old := was.Outposts[r.Home].Replicas[slot]
-		if old.Removed, old.Building = replicas[slot].Removed, replicas[slot].Building; old != replicas[slot] {
+	for slot, next := range network.Slotted(replicas) {
+		listed, old := was.Outposts[r.Home].Listed().Has(slot), network.Replica{Removed: true}
+		if int(slot) < len(was.Outposts[r.Home].Replicas) {
+			old = was.Outposts[r.Home].Replicas[slot]
+		}
+		old.Removed, old.Building = old.Removed || next.Removed, next.Building
+		switch {
+		case !utf8.ValidString(next.Building): // Check passes over a removed replica, and no start could read the file
+			return fmt.Errorf("the building of %s is not valid UTF-8", n.ReplicaName(r.Home, slot))
+		case old == next:
+		case listed:
 			return fmt.Errorf("%s has other addresses in the network file of %s", n.ReplicaName(r.Home, slot), r.Name())
+		case !mayAdd:
+			return fmt.Errorf("only an admin folder can add %s or give it addresses; use `meridian replica add`", n.ReplicaName(r.Home, slot))
 		}
 	}
 	if err := n.CheckAddresses(); err != nil {

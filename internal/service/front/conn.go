@@ -36,12 +36,13 @@ var (
 
 // conn is a caller's connection as net/http sees it, which is after TLS.
 type conn struct {
-	net.Conn // the socket, or TLS over it
+	net.Conn // the socket
 	socket   socket
 	server   *Server
 	place    *gate.Connection
-	// shaking is TLS, until its handshake has been run by the first read.
-	shaking *tls.Conn
+	// secure is TLS over the socket, or nil. greeted says that the first read has chosen, and has run any handshake.
+	secure  atomic.Pointer[tls.Conn]
+	greeted bool
 	// paced says that its latest call was one that a token's share let in. Any other connection gives way after each request or frame.
 	paced atomic.Bool
 	// spare keeps the connection from being cut at once when the server stops.
@@ -53,6 +54,8 @@ type conn struct {
 	mu       sync.Mutex
 	tally    tally
 	grownTLS bool
+	// lateTLS says that the connection was opened with no room for TLS, and has begun it.
+	lateTLS bool
 	// Beyond what it was opened with, it holds grown among the connections, arriving of the server's arrivals and ahead of its buffers.
 	grown, arriving, ahead int64
 	// unanswered counts the frames that belong to no request and have come during the write under way.
@@ -61,15 +64,22 @@ type conn struct {
 
 func (s *Server) open(serving context.Context, accepted net.Conn) *conn {
 	c, bytes := &conn{server: s, eased: make(chan struct{}, 1)}, int64(LeastBytes)
-	if c.socket.Conn, c.Conn = accepted, &c.socket; s.TLS != nil {
-		c.shaking, bytes = tls.Server(&c.socket, s.TLS), bytes+tlsBytes
-		c.Conn, c.socket.grow = c.shaking, func() error { return c.growTLS(true) }
+	if c.socket.Conn, c.Conn = accepted, &c.socket; s.TLS != nil && !s.AlsoPlain {
+		bytes += tlsBytes
 	}
 	c.place = s.Connections.New(c.cut)
 	c.place.Open(bytes)
 	stop := context.AfterFunc(serving, c.cut) // net/http would wait for its first request
 	c.spare = sync.OnceFunc(func() { stop() })
 	return c
+}
+
+// stream is what carries HTTP.
+func (c *conn) stream() net.Conn {
+	if secure := c.secure.Load(); secure != nil {
+		return secure
+	}
+	return c.Conn
 }
 
 func (c *conn) growTLS(grown bool) error {
@@ -85,14 +95,15 @@ func (c *conn) growTLS(grown bool) error {
 // Read returns only once there is room for what net/http will make of the bytes.
 func (c *conn) Read(p []byte) (n int, err error) {
 	defer c.contain(&err)
-	if c.shaking != nil {
-		if err := c.shakeHands(); err != nil {
+	if !c.greeted {
+		c.greeted = true
+		if err := c.greet(); err != nil {
 			c.cut() // net/http would try to answer
 			return 0, err
 		}
 	}
 	if c.look((*tally).hasTooManyHeaders) { // net/http would keep thousands
-		_, _ = io.WriteString(c.Conn, tooManyHeaders) // it is closed next
+		_, _ = io.WriteString(c.stream(), tooManyHeaders) // it is closed next
 		c.cut()
 		return 0, net.ErrClosed
 	}
@@ -101,7 +112,7 @@ func (c *conn) Read(p []byte) (n int, err error) {
 		_ = c.SetReadDeadline(time.Now().Add(headerTimeout))
 		defer func() { _ = c.SetReadDeadline(time.Time{}) }()
 	}
-	if n, err = c.Conn.Read(p[:c.tally.mayRead(len(p))]); n == 0 {
+	if n, err = c.stream().Read(p[:c.tally.mayRead(len(p))]); n == 0 {
 		// net/http answers 400 to most failed reads, and takes half a line for a whole one. That is true only if the caller has ended its input.
 		if err != nil && !errors.Is(err, io.EOF) && c.look((*tally).awaitsText) {
 			c.Close()
@@ -120,12 +131,21 @@ func (c *conn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (c *conn) shakeHands() error {
-	secure := c.shaking
-	c.shaking = nil
+// greet runs TLS's handshake, if the server requires it or the caller has begun one.
+func (c *conn) greet() error {
+	if c.server.TLS == nil {
+		return nil
+	} else if c.server.AlsoPlain {
+		if secure, err := c.socket.beginsTLS(); !secure {
+			return err
+		}
+		c.update(func(*tally) { c.lateTLS = true })
+	}
 	if err := c.growTLS(true); err != nil {
 		return err
 	}
+	secure := tls.Server(&c.socket, c.server.TLS)
+	c.secure.Store(secure)
 	large := false
 	c.socket.grow = func() error { large = true; return nil }
 	err := c.socket.shakeHands(secure, c.server.handshakes)
@@ -189,6 +209,9 @@ func (c *conn) settle() (hasOwn, hasAhead bool) {
 	own, ahead := c.tally.bytes()
 	if c.grownTLS {
 		own += grownTLSBytes
+	}
+	if c.lateTLS {
+		own += tlsBytes
 	}
 	if c.closed.Load() {
 		own, ahead = 0, 0
@@ -255,11 +278,11 @@ func (c *conn) look(at func(*tally) bool) bool {
 func (c *conn) Write(p []byte) (n int, err error) {
 	defer c.contain(&err)
 	if !c.look((*tally).isHTTP2) {
-		return c.Conn.Write(p)
+		return c.stream().Write(p)
 	}
 	c.update(func(t *tally) { t.sent(p) })
 	defer c.update(func(*tally) { c.unanswered = 0 })
-	return c.Conn.Write(p)
+	return c.stream().Write(p)
 }
 
 // contain ends the connection at a panic. net/http reads and writes HTTP/2 on goroutines that don't recover.
@@ -276,7 +299,7 @@ func (*conn) SetWriteDeadline(time.Time) error { return nil }
 
 // CloseWrite lets the last answer arrive. Closing with input unread resets a connection, which can overtake that answer.
 func (c *conn) CloseWrite() (err error) {
-	for _, layer := range []net.Conn{c.Conn, c.socket.Conn} {
+	for _, layer := range []net.Conn{c.stream(), c.socket.Conn} {
 		if half, ok := layer.(interface{ CloseWrite() error }); ok {
 			err = errors.Join(err, half.CloseWrite())
 		}
@@ -293,7 +316,7 @@ func (c *conn) cut() {
 }
 
 func (c *conn) Close() error {
-	if secure, ok := c.Conn.(*tls.Conn); ok && !c.closed.Load() && c.socket.writingSince.Load() == 0 {
+	if secure := c.secure.Load(); secure != nil && !c.closed.Load() && c.socket.writingSince.Load() == 0 {
 		defer time.AfterFunc(roomPoll, c.cut).Stop() // the caller may have left no room for it
 		_ = secure.CloseWrite()                      // without the alert, OpenSSL takes an answer that ends with its connection as cut short
 	}

@@ -43,11 +43,13 @@ const (
 	streamWindow, connectionWindow = 2 << 20, 4<<20 - 1
 )
 
-// Server serves one listener. Only TLS and Memory may be left out.
+// Server serves one listener. Only TLS, AlsoPlain and Memory may be left out.
 type Server struct {
 	// Handler's http.ResponseWriter is a *Call.
-	Handler     http.Handler
-	TLS         *tls.Config
+	Handler http.Handler
+	TLS     *tls.Config
+	// AlsoPlain lets each caller choose whether to use TLS.
+	AlsoPlain   bool
 	Connections *gate.Connections
 	Memory      *memory.Budget
 	Log         *slog.Logger

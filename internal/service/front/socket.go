@@ -52,6 +52,17 @@ type socket struct {
 	computing *handshakes
 	// answered says that the handshake has answered the caller's greeting, which is most of its work.
 	answered bool
+	// peeked is what beginsTLS has read, until Read has given it.
+	peeked []byte
+}
+
+// beginsTLS waits for the first byte, with which no HTTP request can pass for a handshake.
+func (s *socket) beginsTLS() (bool, error) {
+	const handshakeRecord = 22 // RFC 8446, section 5.1
+	first := make([]byte, 1)
+	n, err := io.ReadFull(s.Conn, first)
+	s.peeked = first[:n]
+	return first[0] == handshakeRecord, err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -65,7 +76,10 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 	}
 	defer s.pause()()
-	n, err := s.Conn.Read(p)
+	n, err := copy(p, s.peeked), error(nil)
+	if s.peeked = s.peeked[n:]; n == 0 {
+		n, err = s.Conn.Read(p)
+	}
 	if s.sealed += n; n > 0 {
 		s.heardAt.Store(uptime())
 	}

@@ -310,7 +310,8 @@ class Calls(ABC):
 
     def set_replicas(self, request: m.SetReplicasRequest) -> m.Done:
         """SetReplicas adds or removes replicas in the network file of the replica that takes the call. The outpost
-        follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing."""
+        follows, one replica at a time, once all its other replicas have the same. An empty list changes nothing.
+        A token may only remove replicas. `meridian replica add` adds one, with the admin folder's key."""
         return self._call("SetReplicas", "write", request, m.Done)
 
     def take_over(self, request: m.TakeOverRequest) -> m.Done:
