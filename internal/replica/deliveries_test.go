@@ -41,7 +41,7 @@ func newDeliveryRig(t *testing.T) *deliveryRig {
 	r.sim.Delay = func(string) time.Duration { return time.Microsecond }
 	r.stepper = &stepper{
 		state: new(state), loop: r.sim.NewProcess().NewLoop("propose"), now: r.sim.Now, limit: 500,
-		links: r, clock: r, control: r, space: r, announcer: r, group: r,
+		links: r, clock: r, control: r, space: r, announcer: r, registrar: new(registrar), group: r,
 	}
 	r.stepper.state.ledger.Store(ledgertest.NewOutpost(t, ledgertest.Mars).Ledger)
 	r.stepper.setLeading(true)

@@ -132,8 +132,8 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 	if r.Vacant|r.Leaving == r.Retired() && r.Stage != roster.Knocking || s.Answer.Frozen() {
 		return nil
 	}
-	p := outlook.RosterProgress{Net: g.Network().UpTo(len(r.Members)), Home: g.home, Summary: s, Statuses: g.reporter.Newest()}
-	if len(p.Net.Outposts) != len(r.Members) || len(p.Statuses) != len(r.Members) {
+	p := g.progress(s)
+	if p == nil {
 		return nil
 	}
 	switch {
@@ -141,10 +141,29 @@ func (g *registrar) next(s *ledger.Summary) *roster.Command {
 		return &roster.Command{Welcome: &roster.Reports{LastClosing: s.Closings.ID(), Clock: p.LatestClock()}}
 	case !s.Fit && (!r.Joining() || !r.Left.Has(g.home)): // a newcomer that is restored after its last entry is never admitted again
 		return nil
-	case r.First(entry.Leave, g.home).Within(s.Final.Counts) && r.First(entry.WindUp, g.home) == nil && p.Payers(g.home) == 0 && p.CutOff(g.home) == 0:
+	case r.First(entry.Leave, g.home).Within(s.Final.Counts) && r.First(entry.WindUp, g.home) == nil && p.Payers(g.home)|p.CutOff(g.home)|p.Ahead(g.home) == 0:
 		return &roster.Command{WindUp: true}
 	}
-	return g.nextForOthers(&p)
+	return g.nextForOthers(p)
+}
+
+// progress is nil for a moment as the roster grows.
+func (g *registrar) progress(s *ledger.Summary) *outlook.RosterProgress {
+	slots := len(s.Roster.Members)
+	p := &outlook.RosterProgress{Net: g.Network().UpTo(slots), Home: g.home, Summary: s, Statuses: g.reporter.Newest()}
+	if len(p.Net.Outposts) != slots || len(p.Statuses) != slots {
+		return nil
+	}
+	return p
+}
+
+// sealed reports whether this outpost has left, and must take in no more entries.
+func (g *registrar) sealed(s *ledger.Summary) bool {
+	if !s.Roster.Left.Has(g.home) || s.Answer.Frozen() {
+		return false
+	}
+	p := g.progress(s)
+	return p != nil && p.Sealed()
 }
 
 // nextForOthers lets a newcomer in, or closes the links of an outpost that has left.
@@ -166,7 +185,12 @@ func (g *registrar) nextForOthers(p *outlook.RosterProgress) *roster.Command {
 		}
 	}
 	for o := range (r.Left &^ r.Retired()).All() {
-		if (o == g.home || quiet[o]-lag > leaverSilence || stuck.Has(o)) && p.Unfinished(o) == 0 {
+		// This replica can't tell how long a leaver was silent before it began to listen.
+		due := min(quiet[o], g.links.Status().Listened)-lag > leaverSilence || stuck.Has(o)
+		if o == g.home {
+			due = p.Sealed() && p.Lacking() == 0
+		}
+		if due && p.Unfinished(o) == 0 {
 			site := r.Site(o)
 			site.Edition = network.Retired
 			return &roster.Command{Adopt: []roster.Site{site}}

@@ -74,7 +74,7 @@ func Start(c Config) (*Replica, error) {
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, trigger: loop.Trigger(proposing, r.stepper.step), now: now, limit: c.Options.StepLimit,
 		links: r.carrying, clock: r.time, reporter: r.reporter, proposer: r.proposer, control: r.controller, space: r.space, gossip: r.gossip, formats: r.formats,
-		announcer: r.announcer, digests: r.digests, auditor: auditor, backlogs: backlogs, group: group,
+		announcer: r.announcer, digests: r.digests, auditor: auditor, registrar: registrar, backlogs: backlogs, group: group,
 	}
 	links.Links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: here.Network(), Home: c.Home, Slot: c.Slot, Keys: c.Keys, Ledger: r.announcer, Clock: r.time.Now,

@@ -41,14 +41,15 @@ type stepper struct {
 	// limit is the highest ledger.Step.Limit to propose.
 	limit int
 
-	links    inbox
-	clock    stepClock
-	reporter stepReporter
-	proposer stepProposer
-	control  proposalGate
-	space    interface{ ofOutpost() raftgroup.Space }
-	gossip   interface{ readFormat() ledger.Format }
-	formats  interface {
+	links     inbox
+	clock     stepClock
+	reporter  stepReporter
+	proposer  stepProposer
+	control   proposalGate
+	space     interface{ ofOutpost() raftgroup.Space }
+	gossip    interface{ readFormat() ledger.Format }
+	registrar interface{ sealed(*ledger.Summary) bool }
+	formats   interface {
 		common(*ledger.Summary) ledger.Format
 	}
 	announcer interface{ summary() *ledger.Summary }
@@ -182,7 +183,7 @@ func (s *stepper) stepIfDue(riding bool) {
 // deliver proposes some of the backlog for the next step, while that step has to wait.
 func (s *stepper) deliver(l *ledger.Ledger) {
 	last, now := l.Summary(), s.now()
-	if s.delivered.fill(deliveredLimit(s.limit, last.Accounts)) || !last.EveryOutpostReads(s.oldest) || s.space.ofOutpost() == raftgroup.SpaceCritical {
+	if s.delivered.fill(deliveredLimit(s.limit, last.Accounts)) || !last.EveryOutpostReads(s.oldest) || s.takesNoEntries(last) {
 		return
 	}
 	if due := s.delivered.nextAt(); due > now {
@@ -199,6 +200,10 @@ func (s *stepper) deliver(l *ledger.Ledger) {
 		s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.LastClosing, in.Pieces), func() {})
 		s.deliver(l)
 	}
+}
+
+func (s *stepper) takesNoEntries(last *ledger.Summary) bool {
+	return s.space.ofOutpost() == raftgroup.SpaceCritical || s.registrar.sealed(last)
 }
 
 // send proposes a command, and calls settled once it has been applied or has failed.
@@ -232,7 +237,7 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
 	room, common := stepBytes, s.formats.common(summary)
-	if s.space.ofOutpost() == raftgroup.SpaceCritical || common < s.oldest {
+	if s.takesNoEntries(summary) || common < s.oldest {
 		room = 0
 	}
 	s.hasWork.Store(false)

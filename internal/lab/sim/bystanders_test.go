@@ -143,7 +143,8 @@ func TestALeaversWordThatItHasRetiredDoesNotOvertakeALastCopy(t *testing.T) {
 	w, lost, paid := leaverHolds(t, 10_000)
 	w.links[network.LinkID{From: Third, To: Near}].Weather.Loss = 0.6
 	w.darkenLink(Near, Third, false)
-	w.awaitRosterAt(Third, "the leaver to retire", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
+	w.pass(2 * lightTime)
+	w.retireAtOnce(Third)
 	w.pass(10 * time.Minute)
 	w.darkenLink(Third, Near, false)
 	w.awaitRosterAt(Near, "its links to be closed", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
@@ -158,7 +159,8 @@ func TestALeaverThatRetiresJustAfterALossHandsOverALastCopy(t *testing.T) {
 	w, lost, paid := leaverHolds(t, 10_000)
 	w.links[network.LinkID{From: Third, To: Near}].Weather.Loss = 0.6
 	w.darkenLink(Near, Third, false)
-	w.awaitRosterAt(Third, "the leaver to retire", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
+	w.pass(2 * lightTime)
+	w.retireAtOnce(Third)
 	w.darkenLink(Third, Near, false)
 	w.awaitRosterAt(Near, "its links to be closed", func(r *roster.Roster) bool { return r.Retired().Has(Third) })
 	w.restore(lost, nil, ledger.Restore{})

@@ -134,29 +134,6 @@ func (p *RosterProgress) Payers(leaver entry.Outpost) entry.Outposts {
 	return p.Roster.Payers(p.Closings.Name(leaver, p.Roster.First(entry.Leave, leaver).Number), p.Final.Counts)
 }
 
-// CutOff has two outposts that would have no path without a leaver. That is so once the earlier leavers have gone, or until they have.
-// An outpost that has not joined needs a path too. It is no path for the members, since it may never start.
-func (p *RosterProgress) CutOff(leaver entry.Outpost) entry.Outposts {
-	rest := p.Net.Active() &^ (1 << leaver)
-	staying := rest &^ p.Roster.LeavingBefore(leaver)
-	for _, some := range []entry.Outposts{staying &^ p.Roster.Vacant, rest &^ p.Roster.Vacant, staying, rest} {
-		if gap, found := p.Net.Gap(some); found {
-			return 1<<gap.From | 1<<gap.To
-		}
-	}
-	return 0
-}
-
-// Unfinished has the members that have yet to report a leaver's last entry as final.
-func (p *RosterProgress) Unfinished(leaver entry.Outpost) (unfinished entry.Outposts) {
-	for o := range p.Roster.Current().All() {
-		if heard := &p.Statuses[o]; !heard.Roster.Gone.Has(leaver) || heard.Frozen {
-			unfinished |= 1 << o
-		}
-	}
-	return unfinished
-}
-
 // standingOf gives an outpost's state, and the outposts that it waits for.
 func (p *RosterProgress) standingOf(o entry.Outpost) (state, step string, awaited entry.Outposts) {
 	r := &p.Roster
@@ -164,12 +141,16 @@ func (p *RosterProgress) standingOf(o entry.Outpost) (state, step string, awaite
 	switch heard := &p.Statuses[o]; {
 	case r.Retired().Has(o):
 		return api.MemberRetired, "", 0
+	case o == p.Home && p.Sealed():
+		return api.MemberLeaving, roster.StepOnceLeft, p.Lacking()
 	case r.Left.Has(o):
 		return api.MemberLeaving, roster.StepOnceLeft, p.Unfinished(o)
 	case r.Leaving.Has(o) && p.Payers(o) != 0:
 		return api.MemberLeaving, "every payment to it must be final", p.Payers(o)
 	case r.Leaving.Has(o) && r.First(entry.WindUp, o) == nil && p.CutOff(o) != 0:
 		return api.MemberLeaving, "the outposts that stay need another path between them", p.CutOff(o)
+	case r.Leaving.Has(o) && r.First(entry.WindUp, o) == nil && p.Ahead(o) != 0:
+		return api.MemberLeaving, "outposts that began to leave earlier may need it as a relay, so they retire first", p.Ahead(o)
 	case r.Leaving.Has(o):
 		const step = "it closes its accounts into %s, which must be open at an outpost that stays, and waits for any payments' details that are on their way to or from it"
 		return api.MemberLeaving, fmt.Sprintf(step, p.Net.FormatAccount(r.Into(o))), 0
