@@ -24,6 +24,8 @@ type Keys struct {
 	Restores []string `json:"restores"`
 	// Retired has the time of each leaver's last entry. Nobody changes its keys after that, so they vouch for nothing later.
 	Retired map[string]time.Time `json:"retired,omitempty"`
+	// Oldest has, by outpost, the first generation that may sign, if no key's card says so.
+	Oldest map[string]uint32 `json:"oldest,omitempty"`
 	// Keys are in the order of their outposts' names, and then of generations. None has been ended.
 	Keys []Key `json:"keys"`
 }
@@ -107,8 +109,22 @@ func (k *Keys) Merge(other *Keys) error {
 	for outpost, at := range other.Retired {
 		k.Retire(outpost, at)
 	}
-	k.Restores, k.Keys = append([]string{}, long...), merged
+	for outpost, oldest := range other.Oldest {
+		k.End(outpost, oldest)
+	}
+	k.Restores = append([]string{}, long...)
+	k.Keys = slices.DeleteFunc(merged, func(key Key) bool { return uint32(key.Card.Generation) < k.Oldest[key.Outpost] })
 	return nil
+}
+
+// End notes that an outpost's generations before oldest sign nothing. The next Merge drops their keys.
+func (k *Keys) End(outpost string, oldest uint32) {
+	if oldest <= k.Oldest[outpost] {
+		return
+	} else if k.Oldest == nil {
+		k.Oldest = map[string]uint32{}
+	}
+	k.Oldest[outpost] = oldest
 }
 
 // Retire notes an outpost's last entry. Only a restore can give it two, and then the later counts.
@@ -144,12 +160,16 @@ func (k *Keys) find(outpost, id string) (*Key, error) {
 	if !own || err != nil {
 		return nil, fmt.Errorf("it names the outpost %q, and the key %q is none of that outpost's", outpost, id)
 	}
+	oldest := k.Oldest[outpost]
 	for i, key := range k.Keys {
 		if key.ID == id {
 			return &k.Keys[i], nil
-		} else if key.Outpost == outpost && uint64(key.Card.Oldest) > generation {
-			return nil, fmt.Errorf("the key %s has been ended, as after a theft; whoever got it can ask for it again", id)
+		} else if key.Outpost == outpost {
+			oldest = max(oldest, uint32(key.Card.Oldest))
 		}
+	}
+	if generation < uint64(oldest) {
+		return nil, fmt.Errorf("the key %s has been ended, as after a theft; whoever got it can ask for it again", id)
 	}
 	return nil, fmt.Errorf("the key %q is not among the keys; get them again, since they may be older", id)
 }

@@ -35,6 +35,8 @@ type Checkpoint struct {
 	Position uint64    `json:"position,string,omitempty"`
 	// Hash is that of the history up to Position, in hexadecimal.
 	Hash string `json:"hash,omitempty"`
+	// Restores is how many of a keys file's restores the outpost knew of.
+	Restores int `json:"restores,omitempty"`
 }
 
 // Receipt is an outpost's word on one payment. Its Position and Hash are set only if it is final.
@@ -111,13 +113,28 @@ func (r *Receipt) kind() string {
 	return TypeReceipt
 }
 
-// Receipt checks a signed receipt, and gives what it says.
-func (k *Keys) Receipt(jws string) (*Receipt, error) {
-	r, err := k.verify(jws)
-	if err == nil && r.kind() != TypeReceipt {
+// ErrStranger is the error of a receipt whose signer has no part in the payment.
+var ErrStranger = errors.New("its signer is the home of neither the payer nor the payee")
+
+// Receipt checks a signed receipt, and gives what it says. The signer must be the payer's or the payee's outpost, or one of the others
+// that the caller names, as for the payments of an outpost that has retired.
+func (k *Keys) Receipt(jws string, others ...string) (*Receipt, error) {
+	switch r, err := k.verify(jws); {
+	case err != nil:
+		return nil, err
+	case r.kind() != TypeReceipt:
 		return nil, errors.New("it is a checkpoint, and no receipt")
+	case !strings.HasPrefix(r.From, r.Outpost+":") && !strings.HasPrefix(r.To, r.Outpost+":") && !slices.Contains(others, r.Outpost):
+		return nil, fmt.Errorf("%w: it is %s", ErrStranger, r.Outpost)
+	default:
+		return r, nil
 	}
-	return r, err
+}
+
+// MayHaveMoved reports whether a restore has followed a checkpoint, or the receipt of a final payment. That restore may have dropped
+// earlier entries, so only the history can show that the position and the hash still hold. A payment that Receipt passes has been kept.
+func (k *Keys) MayHaveMoved(c *Checkpoint) bool {
+	return c.Position > 0 && c.Restores < len(k.Restores)
 }
 
 // Checkpoint checks a signed checkpoint or the receipt of a final payment, and gives what it says of the history.

@@ -168,3 +168,44 @@ func TestAKeyNeedsItsCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPartysHomeSignsUnlessAnotherIsNamed(t *testing.T) {
+	r := rent()
+	r.To = "mars-2:2"
+	jws := signedBy(t, mars, 2, r)
+	for _, others := range [][]string{nil, {"earth-1"}} {
+		if got, err := file().Receipt(jws, others...); got != nil || !errors.Is(err, ErrStranger) {
+			t.Errorf("with %v named, got %+v and %v", others, got, err)
+		}
+	}
+	if _, err := file().Receipt(jws, "mars"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPositionIsInDoubtOnlyAfterALaterRestore(t *testing.T) {
+	for known, want := range []bool{true, true, false, false} {
+		r := rent()
+		r.Restores = known
+		if got, err := file().Receipt(signedBy(t, mars, 2, r)); err != nil || file().MayHaveMoved(&got.Checkpoint) != want {
+			t.Errorf("signed after %d restores: got %+v and %v", known, got, err)
+		}
+	}
+	if file().MayHaveMoved(&Checkpoint{}) {
+		t.Error("a receipt with no position is in doubt")
+	}
+}
+
+func TestAKeyEndsThoughNoLaterKeyIsListed(t *testing.T) {
+	r, news := rent(), &Keys{Network: "n"}
+	r.Outpost = "earth-1"
+	news.End("earth-1", 1)
+	for _, pair := range [][2]*Keys{{file(), news}, {news, file()}} {
+		if err := pair[0].Merge(pair[1]); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := pair[0].Receipt(signedBy(t, earth, 0, r)); err == nil || !strings.Contains(err.Error(), "has been ended") {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -38,6 +39,8 @@ type signedReport struct {
 	File       string             `json:"file,omitempty"`
 	// Verified is set by `receipt verify`, which fails otherwise.
 	Verified bool `json:"verified,omitempty"`
+	// PositionInDoubt says that a restore has followed, which may have changed the position and the hash.
+	PositionInDoubt bool `json:"position_in_doubt,omitempty"`
 }
 
 func newSignedReport(jws string) (*signedReport, error) {
@@ -199,12 +202,13 @@ func (c *checkpointCommand) Run(ctx context.Context, env *Env) error {
 }
 
 type verifyReceiptCommand struct {
-	File string `arg:"" help:"A receipt or a checkpoint."`
-	Keys string `required:"" placeholder:"FILE" help:"What 'receipt keys' wrote. Get it yourself, and not from whoever shows you the receipt."`
+	File   string `arg:"" help:"A receipt or a checkpoint."`
+	Keys   string `required:"" placeholder:"FILE" help:"What 'receipt keys' wrote. Get it yourself, and not from whoever shows you the receipt."`
+	Signer string `placeholder:"OUTPOST" help:"Also accept a receipt that this outpost has signed, though it is neither party's home. That is for the payments of an outpost that has retired."`
 }
 
 func (*verifyReceiptCommand) Help() string {
-	return `It exits with 0 only if an outpost of the keys' network has signed it, with a key that may vouch for it, and no restore in the keys has dropped the payment. Compare the accounts and the amount yourself, and accept each id once.
+	return `It exits with 0 only if the payer's or the payee's outpost has signed it, with a key that may vouch for it, and no restore in the keys has dropped the payment. Any outpost may sign a checkpoint. Compare the accounts and the amount yourself, and accept each id once.
 
 Example:
 
@@ -222,16 +226,22 @@ func (c *verifyReceiptCommand) Run(env *Env) error {
 	}
 	r, err := newSignedReport(jws)
 	if err == nil && r.Receipt != nil {
-		_, err = keys.Receipt(jws)
+		_, err = keys.Receipt(jws, c.Signer)
+		r.PositionInDoubt = keys.MayHaveMoved(&r.Receipt.Checkpoint)
 	} else if err == nil {
 		_, err = keys.Checkpoint(jws)
+		r.PositionInDoubt = keys.MayHaveMoved(r.Checkpoint)
 	}
-	if err != nil {
+	if errors.Is(err, signed.ErrStranger) {
+		return fmt.Errorf("%s is not verified: %w; if you trust that outpost to speak for them, name it with --signer", c.File, err)
+	} else if err != nil {
 		return fmt.Errorf("%s is not verified: %w", c.File, err)
 	}
 	r.Verified = true
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprint(w, "Verified. ")
-		r.write(w)
+		if r.write(w); r.PositionInDoubt {
+			fmt.Fprintln(w, "\nA restore has followed, and may have changed this position and hash. `meridian verify --checkpoint` compares them with the history.")
+		}
 	})
 }

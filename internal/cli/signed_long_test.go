@@ -177,11 +177,11 @@ func TestANetworkOfThePreviousReleaseSignsOnceItIsUpgradedAndRotated(t *testing.
 	u.awaitOutput("keys rotate mars --key upgrade --timeout 2m", 0, "generation 2")
 	u.signedPayment("mixed", "mars:1 earth:1", "mars", "final")
 	// A rotation's first delivery certifies the generation in use too, and the leader may list that before the second comes.
-	u.awaitReceiptKeys("mars", listing("ceres/0 earth/0 mars/0< mars/2", "ceres/0 earth/0 mars/0< mars/1< mars/2"))
+	u.awaitReceiptKeys("mars", listing("mars/2", "mars/1< mars/2"))
 	u.requireVerified("mixed")
 	u.upgradeAll("earth", "ceres")
 	u.awaitOutput("keys rotate ceres --key upgrade --timeout 2m", 0, "generation 1")
 	u.run("receipt get "+old.ID+" --at ceres --wait final --timeout 2m --out old", 0, "")
-	u.awaitReceiptKeys("ceres", listing("ceres/0< ceres/1 earth/0 mars/0< mars/2", "ceres/0< ceres/1 earth/0 mars/0< mars/1< mars/2"))
+	u.awaitReceiptKeys("ceres", listing("ceres/1 mars/2", "ceres/1 mars/1< mars/2"))
 	u.requireVerified("mixed", "old")
 }

@@ -42,7 +42,7 @@ func readSigned(source io.Reader, n *network.Network, keySource KeySource) (all 
 		if strings.TrimSpace(lines.Text()) == "" {
 			continue
 		}
-		r, err := keys.Receipt(lines.Text())
+		r, err := keys.Receipt(lines.Text(), n.Names()...) // the history itself is compared with it
 		if err == nil {
 			err = all.addSigned(r, n)
 		}

@@ -112,7 +112,7 @@ func (s *signatures) settle(a *admins) (final int) {
 			shown.Fields = check.Fields{Amount: entry.Amount(r.AmountMinor), Memo: r.Memo}
 			shown.Fields.From, _ = s.Net.ParseAccount(r.From)
 			shown.Fields.To, _ = s.Net.ParseAccount(r.To)
-			if _, err = keys.Receipt(given.jws); !r.ReleaseAt.IsZero() {
+			if _, err = keys.Receipt(given.jws, s.Net.Name(given.home)); !r.ReleaseAt.IsZero() {
 				shown.Fields.Release = entry.TimeOf(r.ReleaseAt)
 			}
 		}

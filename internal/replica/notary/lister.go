@@ -111,6 +111,15 @@ func (k *lister) tell(list signers.List, peers []status.Outpost, retired entry.O
 	k.news.Store(news)
 }
 
+// firstSigner is an outpost's first generation that may sign. A founding key from before format 7 has a warrant like any other,
+// though a rotation may have replaced it long before anything recorded how far it had come.
+func firstSigner(net *network.Network, o entry.Outpost) keyring.Generation {
+	if int(o) < net.Founders() && ledger.Format(net.Format) < ledger.Format7 {
+		return 1
+	}
+	return 0
+}
+
 // Keys gives the keys file, as far as this outpost knows it.
 func (n *Notary) Keys(l *ledger.Queries) (*receipt.Keys, error) {
 	list, net, at := listIn(l), n.Network(), l.Summary()
@@ -127,6 +136,10 @@ func (n *Notary) Keys(l *ledger.Queries) (*receipt.Keys, error) {
 			continue
 		} else if last := at.Roster.First(entry.Last, entry.Outpost(o)); last != nil {
 			file.Retire(name, last.Date.UTC())
+		}
+		file.End(name, uint32(firstSigner(net, entry.Outpost(o))))
+		if newest := list.Of(entry.Outpost(o)).Last(); newest.Warrant == (keyring.Warrant{}) { // no key in the file has its card
+			file.End(name, uint32(newest.Card.Oldest))
 		}
 		var until *receipt.Limit
 		for _, r := range slices.Backward(list.Of(entry.Outpost(o))) {

@@ -149,14 +149,14 @@ func (n *Notary) begin(l *ledger.Queries, stream entry.Outpost) (*act, error) {
 		return nil, ErrLeft
 	case generation < keys.InUse || generation > keys.Held:
 		return nil, ErrChanging
-	case listed.Warrant == keyring.Warrant{} && !inFolder(generation):
+	case listed.Warrant == keyring.Warrant{} && !inFolder(generation), generation < firstSigner(net, n.Home):
 		return nil, ErrNoWarrant
 	case listed.Warrant == keyring.Warrant{} && generation > 0:
 		return nil, ErrChanging
 	case !n.HasVault() && net.Active() == 1<<n.Home:
 		return nil, ErrNoHolder
 	}
-	head := receipt.Checkpoint{Network: net.ID, Outpost: net.Name(n.Home), SignedAt: at.Reading.UTC()}
+	head := receipt.Checkpoint{Network: net.ID, Outpost: net.Name(n.Home), SignedAt: at.Reading.UTC(), Restores: len(at.Closings.FirstIDs())}
 	return &act{at, n.copies.safe(at, stream), head, generation, keys.Signer(generation)}, nil
 }
 
