@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab/audit"
+	"meridian.example/meridian/internal/lab/check"
 )
 
 type verifyCommand struct {
@@ -53,11 +54,6 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	if a.Network, err = env.Network(ctx); err != nil {
 		return err
 	}
-	if c.Receipts != nil {
-		if a.Receipts, err = readReceipts(*c.Receipts, a.Network, keys); err != nil {
-			return err
-		}
-	}
 	if c.Resume != nil {
 		if *c.Resume == "" {
 			return usagef("--resume needs the name of a file")
@@ -79,8 +75,19 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 			}
 		}
 	}
+	if c.Receipts != nil {
+		a.Receipts, err = readReceipts(*c.Receipts, a.Network, keys)
+		if err != nil && grow(ctx, &a, nil) {
+			a.Receipts, err = readReceipts(*c.Receipts, a.Network, keys)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	result, err := runAudit(ctx, a)
-	if err != nil {
+	if errors.Is(err, check.ErrProgressAhead) {
+		return &exitError{exitUnsettled, fmt.Errorf("the check is not finished: %w; keep the file, and try later or at another outpost", err)}
+	} else if err != nil {
 		return err
 	}
 	err = env.Print(result, func(w io.Writer) { c.write(w, result) })
@@ -134,19 +141,24 @@ func readCheckpoint(given string, keys audit.KeySource) (_ *audit.Checkpoint, er
 // runAudit starts again if a history has turned out to have outposts that the audit didn't know of, since their entries look like breaches.
 func runAudit(ctx context.Context, a audit.Audit) (*audit.Result, error) {
 	result, err := a.Run(ctx)
-	if err != nil || result.Verified {
-		return result, err
+	if (errors.Is(err, check.ErrProgressAhead) || err == nil && !result.Verified) && grow(ctx, &a, result) {
+		return runAudit(ctx, a)
 	}
-	for i, o := range result.Outposts {
-		if a.Clients[i] != nil && !client.Unsettled(o.Err) {
-			a.Network, _ = grownAt(ctx, a.Clients[i], a.Network, false)() // with no answer, the result stands
+	return result, err
+}
+
+// grow asks for the outposts that have been added, and reports whether there are any. It passes over those that gave an earlier run no answer.
+func grow(ctx context.Context, a *audit.Audit, earlier *audit.Result) bool {
+	known := len(a.Clients)
+	for i, c := range a.Clients {
+		if c != nil && (earlier == nil || !client.Unsettled(earlier.Outposts[i].Err)) {
+			patience, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+			a.Network, _ = grownAt(patience, c, a.Network, false)() // with no answer, it stays as it is
+			cancel()
 		}
 	}
-	if len(a.Network.Outposts) == len(a.Clients) {
-		return result, nil
-	}
 	a.Clients = entry.Fit(a.Clients, len(a.Network.Outposts))
-	return runAudit(ctx, a)
+	return len(a.Clients) > known
 }
 
 // readReceipts rejects a file with no receipts, since every history would pass that check.

@@ -157,7 +157,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	result.Findings = checker.Findings()
 	if a.Saved != nil && len(result.Findings) == 0 {
 		if s := a.furthest(histories, summaries, result); s != nil {
-			result.Saved = &Saved{a.Network.ID, a.Network.Genesis.UnixNano(), repeats, s.Progress().Bytes()}
+			result.Saved = &Saved{a.Network.ID, a.Network.Genesis.UnixNano(), repeats, further(resumed, longest), s.Progress().Bytes()}
 		}
 	}
 	result.Verified = checked > 0 && len(result.Findings) == 0 && len(result.Unfinished) == 0

@@ -23,8 +23,15 @@ type Saved struct {
 	Genesis int64  `json:"genesis,string"`
 	// Repeats is by restore.
 	Repeats map[string]savedRepeats `json:"repeats,omitempty"`
+	// Longest is the end of the longest history that any of them has seen. The progress is that of the shortest.
+	Longest *savedCheckpoint `json:"longest,omitempty"`
 
 	progress []byte
+}
+
+type savedCheckpoint struct {
+	Position entry.Position `json:"position"`
+	Hash     string         `json:"hash"`
 }
 
 // savedRepeats is a restore's possible duplicates among its outpost's entries up to a number.
@@ -64,17 +71,32 @@ func (s *Saved) Write(path string) error {
 	return disk.WriteFile(vfs.Default, path, savedVersion, wire.Bytes(nil, head), s.progress)
 }
 
-// resume gives the checkpoint that the saved progress ends at, or nil if there is none.
+// resume gives the furthest checkpoint of the earlier audits, or nil if there is none.
 func (s *Saved) resume(checker *check.Checker) (*Checkpoint, error) {
 	if s == nil || s.progress == nil {
 		return nil, nil
 	}
 	p, err := checker.Resume(s.progress)
-	if err != nil {
+	if errors.Is(err, check.ErrProgressAhead) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("the file of --resume can't be used: %w; name a new file to replay the history from its start", err)
 	}
 	checker.SawHash("the last audit", p.Position, p.Hash) // for a history that is replayed from its start
-	return &Checkpoint{p.Position, p.Hash}, nil
+	if s.Longest == nil {
+		return &Checkpoint{p.Position, p.Hash}, nil
+	}
+	hash, err := ParseHash(s.Longest.Hash)
+	checker.SawHash("the last audit", s.Longest.Position, hash)
+	return &Checkpoint{s.Longest.Position, hash}, err
+}
+
+// further is the checkpoint to save: the end of this audit's longest history, unless an earlier audit saw more.
+func further(resumed *Checkpoint, longest *check.Summary) *savedCheckpoint {
+	if resumed != nil && resumed.Position > longest.Length {
+		return &savedCheckpoint{resumed.Position, resumed.Hash.String()}
+	}
+	return &savedCheckpoint{longest.Length, longest.Hash.String()}
 }
 
 // furthest picks the history at whose end the next audit goes on. That is the shortest that is still growing, since a shorter one would be replayed from its start.

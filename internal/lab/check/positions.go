@@ -110,7 +110,7 @@ func (r *replay) assign(e *record) {
 
 // positions gives the banks' figures from where the replay began. It is nil if the history has no bank.
 func (r *replay) positions() Positions {
-	if r.banks.assigned == nil {
+	if len(r.banks.assigned) == 0 {
 		return nil
 	}
 	closing := map[int]entry.Amount{}

@@ -16,6 +16,9 @@ const progressVersion = 2
 // ErrProgress refuses progress that this checker did not write.
 var ErrProgress = errors.New("it was saved by another release, or is damaged")
 
+// ErrProgressAhead refuses progress until the checker's network has grown as far.
+var ErrProgressAhead = errors.New("the last audit saw an outpost join that is not known here yet")
+
 // Progress is a replay at the end of a history: all that it needs to go on with a longer one. It has the state of the
 // history hash, so a history goes on from it only if it comes to its own final hash from there.
 // It serves only a Checker that has been told of no answers and no balances, as in an audit.
@@ -42,7 +45,9 @@ func (c *Checker) Resume(data []byte) (*Progress, error) {
 
 func (r *replay) load(data []byte) error {
 	c := &coder{in: &wire.Reader{Rest: data}}
-	if r.code(c); c.in.Close() != nil || len(r.marks) == 0 || slices.ContainsFunc(r.marks, func(m mark) bool { return m.resumed() == nil }) {
+	if r.code(c); c.ahead {
+		return ErrProgressAhead
+	} else if c.in.Close() != nil || len(r.marks) == 0 || slices.ContainsFunc(r.marks, func(m mark) bool { return m.resumed() == nil }) {
 		return ErrProgress
 	}
 	return nil
@@ -82,6 +87,7 @@ func (r *replay) code(c *coder) {
 	})
 	streams := len(r.streams)
 	if number(c, &streams); streams < 0 || streams > len(r.streams) {
+		c.ahead = streams > 0
 		c.in.Fail()
 		return
 	}
@@ -204,6 +210,8 @@ func compareIDs(a, b entry.ID) int {
 type coder struct {
 	in  *wire.Reader
 	out []byte
+	// ahead says that in has more streams than the network.
+	ahead bool
 }
 
 func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *coder, values ...*T) {

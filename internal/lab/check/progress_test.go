@@ -110,3 +110,19 @@ func TestProgressThatIsCutShortOrOfAnotherVersionIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressFromAfterAJoinIsNotCalledDamaged(t *testing.T) {
+	r := rosterRun()
+	_, s, _ := audited(t, r, r.rows, nil, nil)
+	if _, err := New(r.network.UpTo(len(r.network.Outposts) - 1)).Resume(s.Progress().Bytes()); !errors.Is(err, ErrProgressAhead) {
+		t.Errorf("a checker that lacks the newcomer says %v", err)
+	}
+}
+
+func TestAResumedHistoryWithNoBankHasNoPositions(t *testing.T) {
+	r := shopRun()
+	_, first, _ := audited(t, r, r.rows[:1], nil, nil)
+	if _, second, _ := audited(t, r, r.rows, first.Progress().Bytes(), nil); second.Positions != nil {
+		t.Errorf("it has the positions %v", second.Positions)
+	}
+}
