@@ -15,7 +15,9 @@ import (
 // resumeTrust begins a replica from what its disk and witness know, and what the process knew before it was opened.
 func (r *replica) resumeTrust() {
 	r.g.trust.Open(r.placements.kept, r.saw, r.matchesWitness)
-	r.placements.queued = r.placements.kept
+	if r.placements.queued = r.placements.kept; r.saw.Placed {
+		r.placements.witnessed = r.saw.Placements[r.g.config.Slot]
+	}
 	r.keepPlacements()
 	// The snapshot is ahead of the placements after a restore, or if it was saved just before a crash.
 	if stored, ok := disktrust.SeatsIn(r.g.trust.Known()); (ok || !r.loggedMembers().plain()) && stored != r.loggedMembers().seats() {

@@ -66,6 +66,8 @@ type replica struct {
 		kept, queued witness.Placements
 		// unwritten says that the disk had no room for them.
 		unwritten bool
+		// witnessed is the replica's own placement as the witness has it. Under any other, a restart would count as a reboot.
+		witnessed uint64
 	}
 	// saw is what the witness had when the folder was opened.
 	saw witness.Record

@@ -30,7 +30,7 @@ const (
 	RoleFetching Role = "fetching"
 	// RoleLearner has rejoined, and is catching up.
 	RoleLearner Role = "learner"
-	// RoleWaiting is starting, or doesn't yet know its disk to be current.
+	// RoleWaiting is starting, or doesn't yet know its disk to be current, or has yet to tell its witness so.
 	RoleWaiting Role = "waiting"
 	// RoleRejoining has no disk that it trusts, and needs a majority of the others.
 	RoleRejoining Role = "rejoining"
@@ -165,6 +165,8 @@ func (r *replica) role() Role {
 		return RoleLearner
 	case r.fetching:
 		return RoleFetching
+	case r.placements.witnessed != r.g.trust.Own(): // an operator takes a voter for one that can be restarted
+		return RoleWaiting
 	case r.soft.RaftState == raft.StateFollower:
 		return RoleFollower
 	}
@@ -215,6 +217,8 @@ func (g *Group) why(s *Status) string {
 		return noMajority
 	case r.isLearner():
 		return "it votes once it has caught up with the log"
+	case s.Role == RoleWaiting:
+		return "it has just started, and waits for its disk"
 	}
 	return ""
 }

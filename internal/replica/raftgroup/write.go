@@ -111,6 +111,10 @@ func (r *replica) startWrite() {
 				r.announceSynced()
 			}
 			r.writing, r.placements.kept, r.placements.unwritten = false, placements, unwritten
+			if witnessed && r.placements.witnessed != seen.Placements[slot] {
+				r.placements.witnessed = seen.Placements[slot]
+				r.g.publish()
+			}
 			r.finishWrite(&w)
 			if !r.g.trust.Current() {
 				r.g.updateTrust()
