@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"sync"
 	"syscall"
 	"time"
 
@@ -67,11 +68,12 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	// The server outlasts ctx, so that it can forward calls while the replica hands over leadership.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
-	served, moves := make(chan error, 1), make(chan *network.Network)
-	go followAddresses(serving, local, running, moves, log)
+	served := make(chan error, 1)
+	addresses := &addressFollower{local: local, running: running, moves: make(chan *network.Network), log: log, current: local.Network}
+	go addresses.follow(serving)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: local, Node: running, Log: log, Version: version(), Listener: listener, Moves: moves,
+			Replica: local, Node: running, Log: log, Version: version(), Listener: listener, Moves: addresses.moves, Reread: addresses.reread,
 			Memory:  running.Memory(),
 			Console: console.New(local, switchboard(local), log),
 		})
@@ -106,32 +108,45 @@ func switchboard(local *folder.Replica) console.Switchboard {
 // rereadEvery is how soon a replica notices that its network file has changed.
 const rereadEvery = time.Second
 
-// followAddresses passes the network file to the running replica, and to moves, whenever the file changes.
-func followAddresses(ctx context.Context, local *folder.Replica, running *node.Node, moves chan<- *network.Network, log *slog.Logger) {
-	current, complaint := local.Network, ""
-	for rpc.Pause(ctx, rereadEvery) {
-		next, err := local.RereadNetwork()
-		changed := err == nil && !reflect.DeepEqual(next, current)
-		if changed {
-			err = running.SetAddresses(next)
-		}
-		if err != nil {
-			if err.Error() != complaint {
-				log.Warn("keeping the addresses from before", "err", err)
-			}
+// addressFollower passes the network file to the running replica, and to moves, whenever the file has changed.
+type addressFollower struct {
+	local   *folder.Replica
+	running *node.Node
+	moves   chan *network.Network
+	log     *slog.Logger
+
+	mu      sync.Mutex
+	current *network.Network
+}
+
+func (f *addressFollower) follow(ctx context.Context) {
+	for complaint := ""; rpc.Pause(ctx, rereadEvery); {
+		if err := f.reread(ctx); err == nil {
+			complaint = ""
+		} else if err.Error() != complaint && ctx.Err() == nil {
 			complaint = err.Error()
-			continue
+			f.log.Warn("keeping the addresses from before", "err", err)
 		}
-		complaint = ""
-		if !changed {
-			continue
-		}
-		log.Info("took up the addresses in a changed network file; its own, and any other change, need a restart")
-		select {
-		case moves <- next:
-			current = next
-		case <-ctx.Done():
-		}
+	}
+}
+
+func (f *addressFollower) reread(ctx context.Context) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next, err := f.local.RereadNetwork()
+	if err != nil || reflect.DeepEqual(next, f.current) {
+		return err
+	}
+	if err := f.running.SetAddresses(next); err != nil {
+		return err
+	}
+	f.log.Info("took up the addresses in a changed network file; its own, and any other change, need a restart")
+	select {
+	case f.moves <- next:
+		f.current = next
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -140,6 +140,9 @@ If all of those are gone for good, run this again with --discard history.
 func writeTakenOver(w io.Writer, r *members.TakenOver, outpost string) {
 	if r.Aborted {
 		fmt.Fprintf(w, "No takeover is under way at %s.\n", strings.Join(r.Survivors, " or "))
+		for _, name := range r.Absent {
+			fmt.Fprintf(w, "%s is down or has no data. If `meridian status` later shows that it has begun a takeover, run this again.\n", name)
+		}
 		return
 	}
 	if len(r.Needed) > 0 {

@@ -23,6 +23,7 @@ type controls struct {
 	*writing
 	*auditLog
 	folder *folder.Replica
+	reread func(context.Context) error
 }
 
 func (s *controls) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRequest) (*api.Plan, error) {

@@ -20,6 +20,9 @@ func (s *controls) SetReplicas(ctx context.Context, in *api.SetReplicasRequest) 
 		replicas = append(replicas, network.Replica{API: r.Api, Raft: r.Raft, Link: r.Link, Building: r.Building, Removed: r.Removed})
 	}
 	err := s.folder.SetReplicas(replicas, callerOf(ctx).Direct)
+	if err == nil && s.reread != nil { // or else it could still admit a replica that the caller takes for removed
+		err = s.reread(ctx)
+	}
 	s.audit(callerOf(ctx), apiconnect.LedgerSetReplicasProcedure, in, "error", err)
 	if err != nil {
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)

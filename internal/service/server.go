@@ -104,6 +104,8 @@ type Config struct {
 	Memory *memory.Budget
 	// Moves, if set, brings the network again whenever its addresses have changed.
 	Moves <-chan *network.Network
+	// Reread, if set, has the replica take up its network file, and returns once it has.
+	Reread func(context.Context) error
 }
 
 // ConsoleOperatorPath is where the console puts what only an operator may do.
@@ -215,7 +217,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		&payments{here, s.reading, s.writing, words, s.audits, s.metrics},
 		&queries{here, s.reading, words},
 		&tokenCalls{local: here, verifier: s.verifier, reading: s.reading, writing: s.writing, wording: words, auditLog: s.audits},
-		&controls{here, s.reading, s.writing, s.audits, r},
+		&controls{here, s.reading, s.writing, s.audits, r, config.Reread},
 		&dayCalls{here, s.reading, s.writing, words},
 		&statusCalls{here, s.peers, s.shares},
 		&receiptCalls{here, s.reading},

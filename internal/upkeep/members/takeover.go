@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +47,8 @@ type TakenOver struct {
 	Removed       []string `json:"removed"`
 	LostBuildings []string `json:"lost_buildings"`
 	Aborted       bool     `json:"aborted"`
+	// Absent names the survivors that an abort has not reached.
+	Absent []string `json:"absent"`
 	// Needed names the other replicas if they may have the only copies of some history. They are then not removed.
 	Needed []string `json:"needed"`
 	// Network is the file with those replicas marked as removed.
@@ -57,6 +58,7 @@ type TakenOver struct {
 // survivor is one that has answered.
 type survivor struct {
 	*client.Client
+	slot   network.Slot
 	name   string
 	status *api.Status
 }
@@ -82,36 +84,79 @@ func (c Takeover) Run(ctx context.Context, person operator.Person) (*TakenOver, 
 	if err != nil {
 		return nil, err
 	}
-	result := &TakenOver{Aborted: c.Abort, Removed: []string{}, LostBuildings: []string{}, Needed: []string{}}
-	for _, s := range survivors {
-		result.Survivors = append(result.Survivors, s.name)
+	result := &TakenOver{Aborted: c.Abort, Removed: []string{}, LostBuildings: []string{}, Needed: []string{}, Absent: []string{}}
+	result.Survivors = c.names(slotsOf(survivors))
+	if c.Abort {
+		result.Absent = c.names(c.Survivors &^ slotsOf(survivors))
 	}
 	if c.Discard && !c.Abort {
 		if err := person.Confirm(ctx, fmt.Sprintf(wordWarning, c.Network.Name(c.Home), strings.Join(result.Survivors, " or "))); err != nil {
 			return nil, err
 		}
 	}
+	if c.Abort {
+		return result, c.abort(ctx, person, survivors)
+	}
 	if err := c.vouch(ctx, person, survivors); err != nil {
 		return nil, err
 	}
-	if err := c.order(ctx, survivors); err != nil || c.Abort {
+	if err := c.order(ctx, survivors); err != nil {
 		return result, err
 	}
 	return result, c.removeTheLost(ctx, survivors, result)
 }
 
-// reach gives the survivors that are members. A takeover needs them all, and an abort only one.
+// abort takes one survivor after the other, so that none is kept out of its group by what is wrong with its partner.
+// Those that wait for a vouch come last, since they may follow the partner's abort without one.
+func (c Takeover) abort(ctx context.Context, person operator.Person, survivors []survivor) error {
+	var failures []error
+	for _, waits := range []bool{false, true} {
+		for _, s := range survivors {
+			if one := []survivor{s}; waits == s.is(raftgroup.RoleWaiting) {
+				err := c.order(ctx, one)
+				if err != nil && strings.Contains(err.Error(), takeover.ErrNotCurrent.Error()) && waits {
+					if err = c.vouch(ctx, person, one); err == nil {
+						err = c.order(ctx, one)
+					}
+				}
+				failures = append(failures, err)
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (s survivor) is(role raftgroup.Role) bool {
+	return s.status.GetReplica().GetRole() == string(role)
+}
+
+func slotsOf(survivors []survivor) (slots network.SlotSet) {
+	for _, s := range survivors {
+		slots = slots.With(s.slot)
+	}
+	return slots
+}
+
+func (c Takeover) names(slots network.SlotSet) []string {
+	names := []string{}
+	for slot := range slots.All() {
+		names = append(names, c.Network.ReplicaName(c.Home, slot))
+	}
+	return names
+}
+
+// reach gives the survivors that are members. A takeover needs them all, and an abort only one that has its data.
 func (c Takeover) reach(ctx context.Context) (reached []survivor, err error) {
 	var silent network.SlotSet
 	for slot := range c.Survivors.All() {
-		s := survivor{name: c.Network.ReplicaName(c.Home, slot)}
+		s := survivor{slot: slot, name: c.Network.ReplicaName(c.Home, slot)}
 		if s.Client, err = c.Dial(slot); err != nil {
 			return reached, err
 		}
 		asking, cancel := context.WithTimeout(ctx, probe.Timeout)
 		s.status, err = s.GetStatus(asking, &api.GetStatusRequest{})
 		cancel()
-		if members, _ := admin.MembersIn(s.status); err == nil && members.Has(slot) {
+		if members, _ := admin.MembersIn(s.status); err == nil && members.Has(slot) && (!c.Abort || !s.is(raftgroup.RoleRejoining)) {
 			reached = append(reached, s)
 			continue
 		}
@@ -125,6 +170,9 @@ func (c Takeover) reach(ctx context.Context) (reached []survivor, err error) {
 		if silent&members == 0 || c.Abort {
 			return reached, nil
 		}
+	}
+	if c.Abort {
+		return reached, operator.Unsettledf("nothing has changed, since no survivor answers that has its data; start %s", strings.Join(c.names(silent), " or "))
 	}
 	return reached, operator.Unsettledf("nothing has changed, since %s doesn't answer, and a takeover needs every replica of its building; "+
 		"start it, or if its disk is gone too, see `meridian backup restore`", c.Network.ReplicaName(c.Home, silent.First()))
@@ -166,48 +214,12 @@ func (c Takeover) order(ctx context.Context, survivors []survivor) error {
 	case client.Reason(err) != api.ReasonRejected:
 		return operator.Unsettledf("the survivors have not finished; see `meridian status`, and run this again, with --abort if one of them is gone for good: %w", err)
 	case strings.Contains(err.Error(), takeover.ErrSilent.Error()):
-		return fmt.Errorf("%w; mend that and run this again, or, if the vault is gone, add `--discard vault`", err)
+		return fmt.Errorf("%w; mend that and run this again, or, if the vault is gone, add `--discard vault`; "+
+			"a survivor that `meridian status` shows to have begun stays out of the old group until then, or until `--abort`", err)
 	case !c.Abort: // one survivor may have left before the other refused
 		_ = give(probe.Timeout, &api.TakeOverRequest{Alone: c.Alone, Abort: true, DiscardVault: c.Discard}) // `status` shows one that is still out
 	}
 	return err
-}
-
-func (c Takeover) removeTheLost(ctx context.Context, survivors []survivor, result *TakenOver) error {
-	result.Network = c.Network.Clone()
-	o, stay := &result.Network.Outposts[c.Home], network.SlotSet(0)
-	for _, s := range survivors {
-		stay = stay.With(network.SlotNumbered(s.status.GetReplica().GetNumber()))
-	}
-	if !c.DiscardHistory && c.lackHistory(survivors) { // a listed replica that returns is admitted afresh, and keeps its cold files
-		for slot := range (o.Listed() &^ stay).All() {
-			result.Needed = append(result.Needed, c.Network.ReplicaName(c.Home, slot))
-		}
-		return nil
-	}
-	for slot := range (o.Listed() &^ stay).All() {
-		o.Replicas[slot].Removed = true
-		result.Removed, result.LostBuildings = append(result.Removed, c.Network.ReplicaName(c.Home, slot)), append(result.LostBuildings, o.Replicas[slot].Building)
-	}
-	request := setReplicas(o)
-	err := each(ctx, survivors, func(ctx context.Context, s survivor) error {
-		return outlastElection(ctx, func() error {
-			_, err := s.SetReplicas(ctx, request)
-			return err
-		})
-	})
-	if err != nil {
-		return errors.Join(operator.Unsettledf("the survivors have taken over, but their network files still list the others; see `meridian status`, and run this again"), err)
-	}
-	return nil
-}
-
-// lackHistory reports whether every survivor was still fetching cold files (R28), and no vault is known to have them.
-func (c Takeover) lackHistory(survivors []survivor) bool {
-	return !slices.ContainsFunc(survivors, func(s survivor) bool {
-		holders := holdersIn(s.status)
-		return holders.Vault && !c.Discard || !holders.Filling.Has(network.SlotNumbered(s.status.GetReplica().GetNumber()))
-	})
 }
 
 // each calls the survivors at once, and gives the first failure.
