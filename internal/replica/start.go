@@ -112,6 +112,7 @@ func Start(c Config) (*Replica, error) {
 		Cold: files, VaultHolds: r.vault.holds(), Buildings: c.buildings,
 		ReadArchive: r.vault.readArchive(), Verified: r.vault.verified(),
 		AmendVault:         r.vault.amend(),
+		VaultWaits:         r.vault.keeper.Waits,
 		ReadVault:          r.vault.readPart(),
 		SumsExtents:        func() bool { return state.format() >= ledger.Format7 },
 		FoundedBeforeLeaps: ledger.Format(c.Network.Format) < ledger.Format5,

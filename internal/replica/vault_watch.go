@@ -97,7 +97,7 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 	case lost > 0:
 		return fmt.Sprintf("the vault is damaged, and is being mended: it has lost log entry %d", lost)
 	case since == nil || v.now() < *since+vaultBehindFor:
-		return ""
+		return members.At(v.group.leader()).Vault.Undecided
 	case !s.Whole():
 		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
 	}

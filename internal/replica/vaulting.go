@@ -69,7 +69,7 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onCh
 		v.keeper = vault.NewKeeper(vault.Config{
 			Runtime: c.Runtime, Timers: timers, Store: c.Vault, Owner: vault.OwnerOf(v.net, v.home), Replica: v,
 			Archive: vault.Archiving{Store: c.Archive, Disk: c.Network.Outposts[c.Home].Disk, Replica: v.pins},
-			Slot:    v.slot, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
+			Slot:    v.slot, Buildings: c.buildings, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
 		})
 	}
 }
@@ -213,8 +213,9 @@ func (v *vaulting) View() vault.View {
 	s := l.Summary()
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
-		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Holders.Filling != 0 || v.pinning(),
+		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Fetches || v.pinning(),
 		Takeovers: g.Takeovers, Aborted: g.Aborted, Tables: v.archived.Load().Tables,
+		Members: g.Members, Commit: g.Commit, Placements: g.Placements, NamesDecider: l.Format() >= ledger.Format8,
 	}
 	for _, closing := range s.Closings {
 		for _, cut := range closing.Cuts {

@@ -136,9 +136,9 @@ inline store(p, a) {
 #define HAS_STORED(p, a) (disk[p].count > try[a].count)
 #define MAY_ABORT(p, a) (!HAS_STORED(p, a) || disk[p].term == try[a].term + 1 || !RULE(ABORT_BEFORE_VOTING))
 #define ALL_CAN_ABORT(a) (!try[a].stored && !(survivors[a] & gone))
-#define GIVEN_UP(a) (try[a].voided || try[a].voiding) /* the other survivor learns of it from a hello */
-#define CAN_ABORT(p, a) (disk[p].attempt == a && disk[p].phase != ABORTED && TRUSTED(p) && \
-	(GIVEN_UP(a) || aborts && MAY_ABORT(p, a) && (RULE(ABORT_ALONE) || ALL_CAN_ABORT(a))))
+#define GIVEN_UP(a) (try[a].voided || try[a].voiding) /* the other survivor learns of it from a hello, and follows even if its disk may be old */
+#define CAN_ABORT(p, a) (disk[p].attempt == a && disk[p].phase != ABORTED && proc[p].trust < DISK_EMPTY && \
+	(GIVEN_UP(a) || TRUSTED(p) && aborts && MAY_ABORT(p, a) && (RULE(ABORT_ALONE) || ALL_CAN_ABORT(a))))
 
 inline abort(p, a) {
 	SAY(p)("aborts attempt %d\n", a);

@@ -43,6 +43,8 @@ type Machine struct {
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
 	onRead func(errorfs.Op) error
+	// ownVault, if set, is what its network file names in place of the outpost's vault.
+	ownVault *Vault
 	// onVault does the same for every operation on its vault.
 	onVault                  func(errorfs.Op) error
 	VaultFault, ArchiveFault VaultFault

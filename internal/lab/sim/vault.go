@@ -50,6 +50,8 @@ type Vault struct {
 	harmed   bool
 	// lostLog says that the damage has deleted a log object that was the newest.
 	lostLog bool
+	// replaces has it ignore the condition of a write.
+	replaces bool
 	// onPut, if set, is called when a replica has stored an object.
 	onPut func(name string)
 }
@@ -110,6 +112,9 @@ func (t *mount) String() string { return vaultDir }
 func (t *mount) reach() (*Vault, vault.Store) {
 	m, vaults := t.m, *t.all
 	v := vaults[m.Home]
+	if m.ownVault != nil && t.all == &m.w.Vaults {
+		v = m.ownVault
+	}
 	switch *t.fault {
 	case VaultUnreachable:
 		return v, vault.Broken(vaultDir, os.ErrDeadlineExceeded)
@@ -139,6 +144,9 @@ func (t *mount) inject(op errorfs.Op) error {
 func (t *mount) Put(name string, data []byte) error { return t.write(vault.Store.Put, name, data) }
 
 func (t *mount) Create(name string, data []byte) error {
+	if (*t.all)[t.m.Home].replaces {
+		return t.Put(name, data)
+	}
 	return t.write(vault.Store.Create, name, data)
 }
 
@@ -182,7 +190,7 @@ func (t *mount) List(prefix, after string, progress func()) ([]string, error) {
 
 func (t *mount) Delete(name string) error {
 	v, store := t.reach()
-	t.m.w.Require(v == (*t.all)[t.m.Home] || !v.has(name), "%v deletes %s from another outpost's vault", t.m, name)
+	t.m.w.Require(v == (*t.all)[t.m.Home] || v == t.m.ownVault || !v.has(name), "%v deletes %s from another outpost's vault", t.m, name)
 	return store.Delete(name)
 }
 

@@ -6,11 +6,13 @@
 package shipping
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/part"
 )
 
@@ -53,6 +55,19 @@ type State struct {
 	Upload Upload `json:",omitzero"`
 	// Damage is what is wrong with the newest snapshot, if anything.
 	Damage *Damage `json:",omitempty"`
+
+	// Decider is nil until a leader has named one, as it is before format 8.
+	Decider *Decider `json:",omitempty"`
+}
+
+// Decider is the one vault that may let a building take over (R27).
+type Decider struct {
+	// Making is that of the vault's marker.
+	Making string
+	// Pending says that no vault may, since some replica may still take the one before for the decider.
+	Pending bool `json:",omitempty"`
+	// At is the index of the command that made it so.
+	At uint64 `json:",omitempty"`
 }
 
 // Ends has, by lineage, the last index that a vault shows to have been committed.
@@ -123,6 +138,8 @@ type Command struct {
 	Reassign *Reassign `json:",omitempty"`
 	Adopt    *Adopt    `json:",omitempty"`
 	Halt     string    `json:",omitempty"`
+	// Decide names a decider, in place of the one whose At it has.
+	Decide *Decider `json:",omitempty"`
 	// Slot is the replica that uploads first, with Begin.
 	Slot network.Slot `json:",omitempty"`
 }
@@ -191,6 +208,8 @@ func (s *State) Apply(env part.Env, c *Command) error {
 		}
 	case c.Adopt != nil && c.Adopt.Upload == s.Upload.Number && (len(s.Snapshots) == 0 || c.Adopt.Index >= s.Snapshots[0].Index):
 		s.adopt(c.Adopt.Snapshot)
+	case c.Decide != nil && env.Format >= formats.V8 && s.Lineage != nil && c.Decide.At == cmp.Or(s.Decider, &Decider{}).At:
+		s.Decider = &Decider{Making: c.Decide.Making, Pending: c.Decide.Pending, At: env.Index}
 	default:
 		return ErrStale
 	}

@@ -19,6 +19,8 @@ type vault struct {
 	// shipped is the last entry that it has.
 	shipped raftlog.Point
 	silent  bool
+	// takes is added to each amendment, and waits is how long its slowest call has taken.
+	takes, waits time.Duration
 	// hold, if set, may take an amendment off its way, and call land later or never. Its answer is lost.
 	hold func(from *node, a takeover.Amendment, land func()) (taken bool)
 }
@@ -40,7 +42,7 @@ func (c *cluster) amendVault(n *node, process *loop.Process) func(uint64, takeov
 		return nil
 	}
 	return func(_ uint64, a takeover.Amendment, done func(error)) {
-		c.sim.After(ms+c.upTo(10*ms), func() {
+		c.sim.After(c.vault.takes+ms+c.upTo(10*ms), func() {
 			err, v := errors.New("no answer"), c.vault
 			if !v.silent && (v.hold == nil || !v.hold(n, a, func() { _ = v.amend(a) })) {
 				err = v.amend(a)

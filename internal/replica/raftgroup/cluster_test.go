@@ -218,7 +218,7 @@ func (c *cluster) tryStart(n *node) error {
 		FoundedBeforeLeaps: c.outdated,
 		SumsExtents:        func() bool { return !c.unsummed },
 		Transport:          transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
-		Buildings: func() []network.SlotSet { return c.buildingsAt(n) }, AmendVault: c.amendVault(n, process),
+		Buildings: func() []network.SlotSet { return c.buildingsAt(n) }, AmendVault: c.amendVault(n, process), VaultWaits: func() time.Duration { return c.vault.waits },
 		Space: c.space, Spare: func() int64 { return c.spareAt(n) },
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {

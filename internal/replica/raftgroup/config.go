@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -159,7 +160,9 @@ type Config struct {
 	VaultHolds func(files []transfer.File, done func(bool))
 	Buildings  func() []network.SlotSet
 	// AmendVault is nil if the outpost has no vault. It must call done once, on any goroutine, and must not block.
+	// VaultWaits goes with it, and is takeover.View's.
 	AmendVault func(lineage uint64, a takeover.Amendment, done func(error))
+	VaultWaits func() time.Duration
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

@@ -77,6 +77,16 @@ func (g *Group) holders() (h Holders) {
 	return h
 }
 
+// fetches is Status.Fetches. A replica that has been down for long is not waited for if a majority lacks nothing, since it can then take their snapshot.
+func (g *Group) fetches(h Holders) bool {
+	for slot := range h.Filling.All() {
+		if slot == g.config.Slot || g.ticks < g.peers[slot].upUntil+fetchingTicks || h.Replicas.Count() <= g.size()/2 {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *Group) buildings() []network.SlotSet {
 	if g.config.Buildings == nil {
 		return nil

@@ -58,6 +58,8 @@ type Status struct {
 	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
 	Aborted   []uint64
+	// Placements has the latest that is known of each slot.
+	Placements [network.MaxReplicas]uint64
 	// Removed says that the replica is no longer a member.
 	Removed bool
 	// LogPaused says that the replica takes no entries, for lack of space.
@@ -74,6 +76,8 @@ type Status struct {
 	Lacking int64
 	Stuck   time.Duration
 	Holders Holders
+	// Fetches says that some replica may need old files that only the vault's older snapshots have.
+	Fetches bool
 	// Kept and Archived are its Listing's.
 	Kept, Archived int64
 	// Why tells an operator what is wrong and what to do. It is empty if all is well.
@@ -129,6 +133,8 @@ func (g *Group) publish() {
 		if s.Takeovers, s.Aborted = g.takeover.Record().Claims, g.takeover.aborted; g.takeover.pair != nil {
 			s.Takeovers = g.takeover.Record().Finished()
 		}
+		known := g.trust.Known()
+		copy(s.Placements[:], known[:])
 		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
 		r.usesReserve = r.usesReserve && !s.LogPaused && g.space(g.config.Slot) == SpaceCritical
 	} else if g.rejoin != nil {
@@ -141,6 +147,7 @@ func (g *Group) publish() {
 		g.majorityAt = g.ticks
 	}
 	s.CutOff, s.Health, s.Holders, s.Stuck = g.cutOff(), g.verdicts, g.holders(), g.cold.Stuck()
+	s.Fetches = g.fetches(s.Holders)
 	g.cold.followHolders(s.Holders)
 	if s.Removed = g.isRemoved(s); s.Removed && !g.status.Load().Removed {
 		g.log.Warn("this replica serves nothing", "because", whyRemoved)

@@ -53,7 +53,7 @@ func (t *takingOver) check(o takeover.Order) error {
 	switch {
 	case g.replica == nil:
 		return errors.New("this replica has no intact data open")
-	case o.Abort || t.Record().Phase != takeover.None || o.Survivors == seats.All() && len(t.Record().Claims) > 0:
+	case o.Abort || t.Record().Phase != takeover.None || o.Survivors == t.staying() && len(t.Record().Claims) > 0:
 		return nil
 	case g.status.Load().Removed:
 		return errors.New("this replica has been removed from its outpost, or another building has taken over")
@@ -65,6 +65,14 @@ func (t *takingOver) check(o takeover.Order) error {
 		return fmt.Errorf("only one of two replicas, or two of four, can take over, and the outpost has %s", takeover.Describe(seats.All()))
 	}
 	return nil
+}
+
+// staying leaves out the members that a serving group is to remove, as those that were admitted again before a takeover's command had ended.
+func (t *takingOver) staying() network.SlotSet {
+	if _, removed := t.g.config.Listed(); t.g.hasMajority() {
+		return t.g.seats().All() &^ removed
+	}
+	return t.g.seats().All()
 }
 
 // building has the slots in this replica's building, or none if the network file names none.
@@ -93,9 +101,12 @@ func (t *takingOver) advance() {
 		return
 	}
 	v := takeover.View{
-		Now: g.config.Runtime.Now(), Members: g.seats().All(), HasMajority: g.hasMajority(), HasVault: g.config.AmendVault != nil,
+		Now: g.config.Runtime.Now(), Aborted: t.aborted, Members: t.staying(), HasMajority: g.hasMajority(), HasVault: g.config.AmendVault != nil,
 		Own:         takeover.Report{Current: g.trust.Current() && r.node != nil, ID: r.identity.id, Placement: g.trust.Own(), Raft: r.state, Last: r.log.Last()},
 		Memberships: r.memberships, Leap: g.trust.LeapFrom,
+	}
+	if v.HasVault {
+		v.VaultWaits = g.config.VaultWaits()
 	}
 	if t.Record().Phase == takeover.Stored && t.pair == nil {
 		// A disk that didn't know the takeover's entry to be committed would count the old group after a restart.
@@ -308,7 +319,7 @@ func (t *takingOver) recordStart(r *replica, s disktrust.Start) {
 	g, claims := t.g, t.Record().Claims
 	a := takeover.Amendment{Change: func(register *takeover.Register) error { return register.Start(claims, g.config.Slot, s.Placement) }}
 	if s.Fenced {
-		a.Reaching = &s.Furthest
+		a.Decides, a.Reaching = true, &s.Furthest
 	}
 	t.recording = true
 	t.amend(r, a, func(err error) {

@@ -75,6 +75,10 @@ func (c *curator) tend(v *View) error {
 		c.verified.Store(nil) // whatever is there when it comes back must be compared with the log again
 		return err
 	}
+	if c.verified.Load() == nil { // it is another
+		c.rest(shipEvery / 5)
+		return nil
+	}
 	if v.State.Damage != nil {
 		c.readBack.hurry()
 	}

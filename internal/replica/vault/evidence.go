@@ -23,9 +23,13 @@ type evidence struct {
 }
 
 // gather lists the vault. It leaves out log objects whose marks are before an index.
-func (s *site) gather(lineage, fromMark uint64) (e *evidence, err error) {
+func (s *site) gather(lineage, fromMark uint64) (*evidence, error) {
+	return s.gatherFrom(s.open, lineage, fromMark)
+}
+
+func (s *site) gatherFrom(open func() (*Vault, error), lineage, fromMark uint64) (e *evidence, err error) {
 	e = &evidence{lineage: lineage, ticket: s.ticket.Load(), replaced: &s.replaced}
-	if e.vault, err = s.open(); err != nil {
+	if e.vault, err = open(); err != nil {
 		return nil, err
 	}
 	if e.census, err = e.vault.census(); err != nil {

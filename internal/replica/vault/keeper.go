@@ -57,6 +57,11 @@ type View struct {
 	// Takeovers are those that the group has finished (R27), and Aborted has the tickets of those that were given up.
 	Takeovers takeover.Claims
 	Aborted   []uint64
+	// Members, Commit and Placements are raftgroup.Status's. NamesDecider says that the ledger's format has shipping.Decider.
+	Members      network.SlotSet
+	Commit       uint64
+	Placements   [network.MaxReplicas]uint64
+	NamesDecider bool
 }
 
 // shipping reports whether the lineage has begun to ship, and may go on.
@@ -75,6 +80,8 @@ type Config struct {
 	Replica Replica
 	Archive Archiving
 	Slot    network.Slot
+	// Buildings gives the slots of each building, or none if the network file names none.
+	Buildings func() []network.SlotSet
 	// OnChange is called when Verdict may give another answer.
 	OnChange func()
 	Log      *slog.Logger
@@ -111,6 +118,7 @@ const MemoryBound = 3*extentBytes + 3*logObjectBytes
 //	shipper   sends the log, at the leader
 //	uploader  sends snapshots, at the replica that the leader has asked
 //	curator   adopts snapshots, prunes, and reads the vault back, at the leader
+//	arbiter   puts takeovers to the vault, and keeps that fit to decide them
 //	archivist has files leave a bounded disk, and reads the archive back, at the leader
 type Keeper struct {
 	*site
@@ -118,6 +126,7 @@ type Keeper struct {
 	shipper  *shipper
 	uploader *uploader
 	curator  *curator
+	arbiter  *arbiter
 	// archivist is nil if the outpost has no archive.
 	archivist *archivist
 	partReader
@@ -137,6 +146,8 @@ type site struct {
 	replaced atomic.Pointer[[]uint64]
 	// reached says that the vault was there when it was last looked for.
 	reached atomic.Bool
+	// making is its marker's as of then.
+	making atomic.Pointer[string]
 	// lost is an entry that the vault was found to have lost, until it has been read there again. Otherwise it is 0.
 	lost atomic.Uint64
 	// calls watches the store.
@@ -156,6 +167,7 @@ func NewKeeper(c Config) *Keeper {
 	k.shipper = newShipper(s, k.guard)
 	k.uploader = newUploader(s)
 	k.curator = newCurator(s, k.guard, k.shipper)
+	k.arbiter = newArbiter(s, k.guard)
 	if c.Archive.Store != nil {
 		k.archivist = newArchivist(s)
 	}
@@ -165,7 +177,7 @@ func NewKeeper(c Config) *Keeper {
 // Start starts the jobs.
 func (k *Keeper) Start() {
 	k.Doubt()
-	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job} {
+	for _, j := range []*job{k.shipper.job, k.uploader.job, k.curator.job, k.arbiter.job} {
 		j.loop.Post(j.task)
 	}
 	if a := k.archivist; a != nil {
@@ -176,6 +188,11 @@ func (k *Keeper) Start() {
 func (s *site) open() (*Vault, error) {
 	v, err := openAs(s.Store, s.Owner, KindVault)
 	s.reached.Store(err == nil)
+	if err == nil {
+		if was := s.making.Swap(&v.making); was != nil && *was != v.making {
+			s.verified.Store(nil) // another vault must be compared with the log, and be told of the takeovers
+		}
+	}
 	return v, err
 }
 

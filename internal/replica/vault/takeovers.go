@@ -1,45 +1,55 @@
 package vault
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
+	"time"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
-// takeoverShelf has each state of a lineage's takeover.Register, under the next serial number. A state is written only if its name
-// is free. So each was judged against the one before, and a write that arrives late fails. The shelf is never pruned.
-const takeoverShelf = "takeovers/"
-
-// rivalWrites bounds how often an amendment starts over because another has taken its number.
-const rivalWrites = 20
-
 // Amend changes the register of a lineage's takeovers (R27), and calls done on any goroutine. It doesn't block.
-func (k *Keeper) Amend(lineage uint64, a takeover.Amendment, done func(error)) {
-	k.shipper.loop.Post(func() { done(k.amend(lineage, a)) })
+func (k *Keeper) Amend(lineage uint64, change takeover.Amendment, done func(error)) {
+	a, commit := k.arbiter, k.Replica.View().Commit
+	var try func()
+	try = func() {
+		switch v := a.Replica.View(); {
+		case !v.Open:
+			done(errors.New("the replica has no data open to compare with the vault"))
+		case v.Applied < min(commit, v.Commit): // the rest of its log may name another decider
+			a.loop.After(soon, try)
+		default:
+			done(a.amend(lineage, change, &v))
+		}
+	}
+	a.loop.Post(try)
 }
 
-func (s *site) amend(lineage uint64, a takeover.Amendment) error {
-	v := s.Replica.View()
-	if !v.Open {
-		return errors.New("the replica has no data open to compare with the vault")
-	}
-	e, err := s.gather(lineage, confirmed(&v))
+// Waits is how long Amend's call to the store has been under way, or the call that holds it up.
+func (k *Keeper) Waits() time.Duration {
+	waited, _ := k.arbiter.calls.longestWaits()
+	return waited
+}
+
+func (a *arbiter) amend(lineage uint64, change takeover.Amendment, v *View) error {
+	e, err := a.gatherFrom(a.open, lineage, confirmed(v))
 	if err == nil {
-		err = e.emptied(&v)
+		err = e.emptied(v)
 	}
-	if err == nil && a.Reaching != nil {
-		err = e.reachedBy(*a.Reaching, &v)
+	if err == nil && change.Reaching != nil {
+		err = e.reachedBy(*change.Reaching, v)
 	}
 	if err != nil {
 		return err
 	}
-	return e.vault.amend(lineage, a.Change)
+	return e.vault.amend(lineage, func(r *takeover.Register) error {
+		if err := change.Change(r); err != nil || !change.Decides {
+			return err
+		}
+		return e.vault.mayDecide(v)
+	})
 }
 
 // reachedBy refuses a log that lacks something which the vault has.
@@ -71,19 +81,18 @@ func (s *shipper) restate(e *evidence, v *View) (ok bool) {
 	}
 	errStands := errors.New("nothing to write")
 	err := e.vault.amend(v.Lineage, func(r *takeover.Register) error {
-		switch voided := r.Void(v.Aborted...); {
-		case !r.Claims.BeginWith(v.Takeovers):
-			return r.Stand(v.Takeovers)
-		case voided:
-			return nil
+		if news, err := restateIn(r, v); news || err != nil {
+			return err
 		}
-		return errStands // a later claim may yet be voided, and if it isn't the marks will show that
+		return errStands
 	})
 	switch {
 	case err == nil || errors.Is(err, errStands):
 		return true
+	case damaged(err) || errors.Is(err, errUnfit): // no other building can claim there either, and the arbiter tries again
+		return true
 	case errors.Is(err, takeover.ErrRefused):
-		s.guard.halt(fmt.Sprintf("its takeover was made without the vault, and %v", err))
+		s.guard.haltForRival(err)
 		s.rest(0)
 	default:
 		s.abort(err)
@@ -91,65 +100,15 @@ func (s *shipper) restate(e *evidence, v *View) (ok bool) {
 	return false
 }
 
-// amend always writes, since only a write that succeeds proves that the state it read was the newest.
-func (v *Vault) amend(lineage uint64, change func(*takeover.Register) error) error {
-	serials, err := list(v, takeoverShelf, join(lineage), "", func(text string) (serial uint64, ok bool) {
-		ok = split(text, new(uint64), &serial)
-		return serial, ok
-	})
-	if err != nil {
-		return err
+// restateIn adds to a register what it lacks of a leader's takeovers and aborts.
+// It leaves a later claim alone. That may yet be voided, and if it isn't the marks will show that.
+func restateIn(r *takeover.Register, v *View) (news bool, refusal error) {
+	if news = r.Void(v.Aborted...); r.Claims.BeginWith(v.Takeovers) {
+		return news, nil
 	}
-	name := func(serial uint64) string { return takeoverShelf + join(lineage, serial) }
-	last := slices.Max(append(serials, 0))
-	for range rivalWrites {
-		for ; err == nil; last++ { // the listing may be out of date
-			err = v.store.Probe(v.root + name(last+1))
-		}
-		if last--; !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-		var r takeover.Register
-		if last > 0 {
-			if _, err := v.getJSON(name(last), &r); err != nil {
-				return err
-			}
-		}
-		if err := change(&r); err != nil {
-			return err
-		}
-		text, _ := json.Marshal(r) // it has only numbers
-		if err = v.ProveCreate(); err == nil {
-			err = v.create(name(last+1), text)
-		}
-		if !errors.Is(err, os.ErrExist) {
-			return err
-		}
-		last, err = last+1, nil
-	}
-	return fmt.Errorf("other replicas keep writing to %s", v)
+	return true, r.Stand(v.Takeovers)
 }
 
-// create is putJSON for a name that must be free.
-func (v *Vault) create(name string, text []byte) error {
-	err := v.checkInPlace()
-	if err == nil {
-		err = v.store.Create(v.root+name, disk.Seal(append(v.begin(nil, name), text...), 0))
-	}
-	if err != nil {
-		return err
-	}
-	return v.checkInPlace()
-}
-
-// ProveCreate fails unless the store refuses a name that is taken. Some S3 servers ignore the condition, and a server may be changed at any time.
-func (v *Vault) ProveCreate() error {
-	for range 2 {
-		if err := v.store.Create(v.root+takeoverShelf+"trial", []byte("This name is taken.\n")); errors.Is(err, os.ErrExist) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%s replaces an object when it is told not to, so it can't decide between two buildings", v)
+func (g *guard) haltForRival(refusal error) {
+	g.halt(fmt.Sprintf("its takeover was made without the vault, and %v", refusal))
 }

@@ -72,6 +72,8 @@ func Union(list, tickets []uint64) []uint64 {
 
 // Amendment is a request to the vault.
 type Amendment struct {
+	// Decides says that only the one vault which the whole group is known to use may agree to it. Any other may still refuse.
+	Decides bool
 	// Reaching, if set, is the end of a log. The vault refuses if it has any entry that the log lacks.
 	Reaching *raftlog.Point
 	// Change may be called more than once, on any goroutine. Nothing is written if it fails.

@@ -9,7 +9,8 @@
 //  4. They hold an ordinary election. That needs both votes, so the winner has the source's log.
 //  5. The leader commits the pair as the group's members, which finishes the attempt.
 //
-// Until it has voted, either survivor may abort, and the other then follows. Only a replica whose disk is current takes any step.
+// Until it has voted, either survivor may abort, and the other then follows. Only a replica whose disk is current takes a step of its
+// own. Any may follow an abort, since that attempt can never finish, and leaves the disk as it was before.
 // model/takeover checks these rules, and journal/buildings.md has the argument.
 package takeover
 
@@ -26,7 +27,8 @@ import (
 const (
 	// majorityPatience outlasts the time that a replica needs to notice that the others are gone.
 	majorityPatience = 2 * time.Second
-	// vaultPatience is how long an order waits for the vault. With the operator's word it is wordPatience, which keeps a takeover under 5 s.
+	// vaultPatience is how long one call to the vault may take before that counts as silent. An amendment makes a dozen, and may take
+	// any time. With the operator's word it is wordPatience, which keeps a takeover under 5 s if the vault is gone.
 	vaultPatience, wordPatience = 5 * time.Second, 2 * time.Second
 	// AskAgain is the pause after the vault has given no answer.
 	AskAgain = time.Second
@@ -67,9 +69,13 @@ type View struct {
 	// Own needs no Record. Partner is the last report of the other survivor, or nil if that isn't heard.
 	Own     Report
 	Partner *Report
-	// Members has the slots of the group.
+	// Aborted has the tickets that any replica is known to have given up.
+	Aborted []uint64
+	// Members has the slots of the group that are to stay.
 	Members               network.SlotSet
 	HasMajority, HasVault bool
+	// VaultWaits is how long the oldest call to the vault has been under way.
+	VaultWaits time.Duration
 	// Finished says that the disk has the stored attempt's members, as committed.
 	Finished bool
 	// Memberships lists those of the own log, from the one in force at an index.
@@ -187,14 +193,14 @@ func (m *Machine) Advance(v *View) Step {
 		return m.keep(Record{Claims: r.Claims, Aborts: r.Aborts})
 	case r.Phase == None && (!ordered || aborts || v.Members == m.order.Survivors && len(r.Claims) > 0):
 		m.End(nil)
+	case r.Phase == Aborted:
+		return m.void(v)
+	case r.Phase != None && m.partnerHasAborted(v):
+		return m.abort(ErrAborted)
 	case !v.Own.Current:
 		m.End(ErrNotCurrent)
 	case r.Phase == None:
 		return m.leave(v)
-	case r.Phase == Aborted:
-		return m.void(v)
-	case m.partnerHasAborted(v):
-		return m.abort(ErrAborted)
 	case aborts && r.Phase == Stored && v.Own.Raft.Term > r.Term:
 		m.End(ErrVoted)
 	case aborts:
@@ -222,7 +228,7 @@ func (m *Machine) leave(v *View) (s Step) {
 	}
 	claims := m.kept.Claims
 	if !m.order.OnWord {
-		ask, answered, err := m.consult(v, subject{}, Amendment{Change: func(r *Register) error { return r.Stand(claims) }})
+		ask, answered, err := m.consult(v, subject{}, Amendment{Decides: true, Change: func(r *Register) error { return r.Stand(claims) }})
 		if !answered {
 			return Step{Ask: ask}
 		} else if err != nil {
@@ -262,7 +268,7 @@ func (m *Machine) store(v *View) (s Step) {
 		return m.abort(err)
 	}
 	claims := r.Claims.with(claim)
-	ask, answered, err := m.consult(v, subject{Left, claim.ID()}, Amendment{Reaching: new(own.Last), Change: func(r *Register) error { return r.Stand(claims) }})
+	ask, answered, err := m.consult(v, subject{Left, claim.ID()}, Amendment{Decides: true, Reaching: new(own.Last), Change: func(r *Register) error { return r.Stand(claims) }})
 	switch {
 	case !answered:
 		return Step{Ask: ask}
@@ -274,10 +280,7 @@ func (m *Machine) store(v *View) (s Step) {
 }
 
 func (m *Machine) partnerHasAborted(v *View) bool {
-	if v.Partner == nil {
-		return false
-	}
-	return slices.Contains(v.Partner.Aborts, m.paired) || m.kept.Phase == Stored && m.kept.Claims.Last().hasAny(v.Partner.Aborts...)
+	return slices.Contains(v.Aborted, m.paired) || m.kept.Phase == Stored && m.kept.Claims.Last().hasAny(v.Aborted...)
 }
 
 // abort is durable before the void is sent. Otherwise the replica could forget it, and go on with a claim that no longer stands.
@@ -320,7 +323,7 @@ func (m *Machine) consult(v *View, about subject, a Amendment) (ask *Question, a
 	case q.answered && (q.err == nil || errors.Is(q.err, ErrRefused)):
 		m.question = nil
 		return nil, true, q.err
-	case onWord && (q.answered || v.Now-q.began >= wordPatience):
+	case onWord && (q.answered || min(v.VaultWaits, v.Now-q.began) >= wordPatience):
 		m.question = nil
 		return nil, true, nil
 	case q.answered:
@@ -328,7 +331,7 @@ func (m *Machine) consult(v *View, about subject, a Amendment) (ask *Question, a
 			m.question = &Question{Amendment: a, about: about, at: v.Now, began: q.began}
 			return m.question, false, nil
 		}
-	case v.Now-max(q.began, m.since) >= vaultPatience:
+	case min(v.VaultWaits, v.Now-max(q.began, m.since)) >= vaultPatience:
 		m.End(ErrSilent)
 	}
 	return nil, false, nil
