@@ -129,7 +129,7 @@ type BankSettlement_Position struct {
 	FundingMinor int64 `protobuf:"varint,4,opt,name=funding_minor,json=fundingMinor,proto3" json:"funding_minor,omitempty"`
 	// What restores have brought in for credits that were spent and then lost.
 	CoveredMinor int64 `protobuf:"varint,5,opt,name=covered_minor,json=coveredMinor,proto3" json:"covered_minor,omitempty"`
-	// The balances of the accounts that it has gained, less those of the accounts that it has lost.
+	// The balances of the accounts that it has gained, less those of the accounts that it has lost. It is whatever the other figures leave unexplained.
 	MovedMinor int64 `protobuf:"varint,6,opt,name=moved_minor,json=movedMinor,proto3" json:"moved_minor,omitempty"`
 	// Decimal sums of its payments to and from other banks. Net is received less paid, and all banks' nets add up to zero.
 	PaidMinor     string `protobuf:"bytes,7,opt,name=paid_minor,json=paidMinor,proto3" json:"paid_minor,omitempty"`

@@ -408,7 +408,7 @@ type Token struct {
 	IssuedAt  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	// Missing if its payments are not limited.
 	Share *Share `protobuf:"bytes,9,opt,name=share,proto3" json:"share,omitempty"`
-	// These three are set for a bank's token. The limit is missing if the bank has none.
+	// These three are set for a bank's token. The limit is missing if the bank has none. Both amounts are missing for an upkeep token, and during a restore.
 	Accounts          string `protobuf:"bytes,10,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	DepositLimitMinor *int64 `protobuf:"varint,11,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
 	// The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them.
@@ -623,11 +623,11 @@ type IssueTokenRequest struct {
 	Share *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
 	// Makes the secret the code of a sign-in link, which is good only for one call of SignIn.
 	Link bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
-	// A bank's account numbers at this outpost, in up to 16 ranges, such as "30000-39999,50000-50999". Ranges that include
-	// all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token.
+	// All of a bank's account numbers at this outpost, in up to 16 ranges, such as "30000-39999,50000-50999". The call is "rejected" while
+	// a bank that would lose an account has a good token for it, or has issued one to its holder with a token that has not been revoked.
 	Accounts string `protobuf:"bytes,9,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	// The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-	// the bank keeps the limit that it has. A new bank needs one, and so does every bank after a restore.
+	// the bank keeps the limit that it has. A bank needs one when it is new, when accounts change hands, and after a restore.
 	DepositLimitMinor *int64 `protobuf:"varint,10,opt,name=deposit_limit_minor,json=depositLimitMinor,proto3,oneof" json:"deposit_limit_minor,omitempty"`
 	// Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
 	// restored, such openings are refused until this is given, since the restore may have lost accounts that payers know.
@@ -636,7 +636,7 @@ type IssueTokenRequest struct {
 	// life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again.
 	FormerSenders []string `protobuf:"bytes,12,rep,name=former_senders,json=formerSenders,proto3" json:"former_senders,omitempty"`
 	// The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
-	// By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token.
+	// By default it is that of the one bank whose accounts are all included. To take accounts from a named bank, give a name.
 	Bank string `protobuf:"bytes,30,opt,name=bank,proto3" json:"bank,omitempty"`
 	// Whom an operator's token is for, in up to 64 lower-case letters, digits and . _ @ -. Only `meridian token issue` with the admin
 	// folder can name a person. Any other operator's token belongs to the same person as the token that issued it.
@@ -1030,8 +1030,9 @@ func (x *ListTokensRequest) GetId() string {
 type ListTokensResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000, in order of id.
-	Tokens        []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	FinalPosition uint64   `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	Tokens []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// 0 during a restore.
+	FinalPosition uint64 `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Empty on the last page.
 	NextPage string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// Names the latest restore that ended every token, or is 0. The admin folder's tokens must have it as their life.
@@ -1454,9 +1455,10 @@ func (*ListConjunctionsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListConjunctionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plans         []*Plan                `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
-	FinalPosition uint64                 `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plans []*Plan                `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
+	// 0 during a restore.
+	FinalPosition uint64 `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// The outposts that reach the rest only through this one, and so are dark whenever it is.
 	CutOff        []string `protobuf:"bytes,3,rep,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields

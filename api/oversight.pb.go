@@ -96,9 +96,12 @@ type SetFourEyesRequest struct {
 	// so the rule is turned on only once each is either named here or revoked.
 	KeepTokens []string `protobuf:"bytes,3,rep,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
 	// As in SetLeadRequest.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// An operator may also have kept a holder's token that they issued. This keeps the holders' tokens that were issued up to a time, which
+	// can't be in the future. Any other that can pay must be named or revoked, unless a bank's token that is named has issued it.
+	KeepHoldersUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=keep_holders_until,json=keepHoldersUntil,proto3" json:"keep_holders_until,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetFourEyesRequest) Reset() {
@@ -157,6 +160,13 @@ func (x *SetFourEyesRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *SetFourEyesRequest) GetKeepHoldersUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeepHoldersUntil
+	}
+	return nil
 }
 
 // Actor is a token, and whose it was at the time.
@@ -385,8 +395,9 @@ type ApprovalList struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	FourEyes *FourEyes              `protobuf:"bytes,1,opt,name=four_eyes,json=fourEyes,proto3" json:"four_eyes,omitempty"`
 	// Oldest first.
-	Approvals     []*Approval `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	FinalPosition uint64      `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	Approvals []*Approval `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// 0 during a restore.
+	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,13 +864,14 @@ const file_meridian_v1_oversight_proto_rawDesc = "" +
 	"\bFourEyes\x12\x1a\n" +
 	"\brequired\x18\x01 \x01(\bR\brequired\x12>\n" +
 	"\rexpires_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\x12\x14\n" +
-	"\x05vault\x18\x03 \x01(\tR\x05vault\"\xa3\x01\n" +
+	"\x05vault\x18\x03 \x01(\tR\x05vault\"\xed\x01\n" +
 	"\x12SetFourEyesRequest\x12\x1a\n" +
 	"\brequired\x18\x01 \x01(\bR\brequired\x12>\n" +
 	"\rexpires_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fexpiresAfter\x12\x1f\n" +
 	"\vkeep_tokens\x18\x03 \x03(\tR\n" +
 	"keepTokens\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"K\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12H\n" +
+	"\x12keep_holders_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x10keepHoldersUntil\"K\n" +
 	"\x05Actor\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
@@ -948,23 +960,24 @@ var file_meridian_v1_oversight_proto_goTypes = []any{
 var file_meridian_v1_oversight_proto_depIdxs = []int32{
 	11, // 0: meridian.v1.FourEyes.expires_after:type_name -> google.protobuf.Duration
 	11, // 1: meridian.v1.SetFourEyesRequest.expires_after:type_name -> google.protobuf.Duration
-	2,  // 2: meridian.v1.Approval.asker:type_name -> meridian.v1.Actor
-	2,  // 3: meridian.v1.Approval.approver:type_name -> meridian.v1.Actor
-	12, // 4: meridian.v1.Approval.asked_at:type_name -> google.protobuf.Timestamp
-	12, // 5: meridian.v1.Approval.expires_at:type_name -> google.protobuf.Timestamp
-	0,  // 6: meridian.v1.ApprovalList.four_eyes:type_name -> meridian.v1.FourEyes
-	3,  // 7: meridian.v1.ApprovalList.approvals:type_name -> meridian.v1.Approval
-	12, // 8: meridian.v1.AuditTrailRequest.since:type_name -> google.protobuf.Timestamp
-	12, // 9: meridian.v1.AuditTrailRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 10: meridian.v1.AuditTrail.records:type_name -> meridian.v1.AuditRecord
-	12, // 11: meridian.v1.AuditRecord.at:type_name -> google.protobuf.Timestamp
-	2,  // 12: meridian.v1.AuditRecord.actor:type_name -> meridian.v1.Actor
-	2,  // 13: meridian.v1.AuditRecord.approver:type_name -> meridian.v1.Actor
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 2: meridian.v1.SetFourEyesRequest.keep_holders_until:type_name -> google.protobuf.Timestamp
+	2,  // 3: meridian.v1.Approval.asker:type_name -> meridian.v1.Actor
+	2,  // 4: meridian.v1.Approval.approver:type_name -> meridian.v1.Actor
+	12, // 5: meridian.v1.Approval.asked_at:type_name -> google.protobuf.Timestamp
+	12, // 6: meridian.v1.Approval.expires_at:type_name -> google.protobuf.Timestamp
+	0,  // 7: meridian.v1.ApprovalList.four_eyes:type_name -> meridian.v1.FourEyes
+	3,  // 8: meridian.v1.ApprovalList.approvals:type_name -> meridian.v1.Approval
+	12, // 9: meridian.v1.AuditTrailRequest.since:type_name -> google.protobuf.Timestamp
+	12, // 10: meridian.v1.AuditTrailRequest.until:type_name -> google.protobuf.Timestamp
+	9,  // 11: meridian.v1.AuditTrail.records:type_name -> meridian.v1.AuditRecord
+	12, // 12: meridian.v1.AuditRecord.at:type_name -> google.protobuf.Timestamp
+	2,  // 13: meridian.v1.AuditRecord.actor:type_name -> meridian.v1.Actor
+	2,  // 14: meridian.v1.AuditRecord.approver:type_name -> meridian.v1.Actor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_oversight_proto_init() }

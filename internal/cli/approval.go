@@ -250,9 +250,10 @@ func (c *declineCommand) Run(ctx context.Context, env *Env) error {
 }
 
 type ruleCommand struct {
-	State      string   `arg:"" enum:"on,off" help:"on or off."`
-	Expires    span     `default:"24h" placeholder:"24h" help:"How long a request lasts."`
-	KeepTokens []string `placeholder:"ID" help:"The gateways' and banks' tokens that are to stay good. Each must be named here or revoked before the rule is turned on."`
+	State            string    `arg:"" enum:"on,off" help:"on or off."`
+	Expires          span      `default:"24h" placeholder:"24h" help:"How long a request lasts."`
+	KeepTokens       []string  `placeholder:"ID" help:"The gateways' and banks' tokens that are to stay good. Each must be named here or revoked before the rule is turned on."`
+	KeepHoldersUntil time.Time `placeholder:"TIME" help:"Keep the holders' tokens that were issued up to then, although an operator may have seen them. A run without this counts them, and gives the time."`
 	atFlag
 	keyFlag
 }
@@ -274,7 +275,9 @@ func (c *ruleCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	rule, err := outpost.SetFourEyes(ctx, &api.SetFourEyesRequest{Required: c.State == "on", ExpiresAfter: durationpb.New(time.Duration(c.Expires)), KeepTokens: c.KeepTokens, Key: key})
+	rule, err := outpost.SetFourEyes(ctx, &api.SetFourEyesRequest{
+		Required: c.State == "on", ExpiresAfter: durationpb.New(time.Duration(c.Expires)), KeepTokens: c.KeepTokens, KeepHoldersUntil: entry.WallTimestamp(c.KeepHoldersUntil), Key: key,
+	})
 	if err != nil {
 		return err
 	}

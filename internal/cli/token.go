@@ -73,7 +73,7 @@ func newTokenReport(outpost string, t *api.Token) tokenReport {
 	}
 }
 
-// deposits says how a token's bank stands against its limit, or is "" if there is no such bank.
+// deposits says how a token's bank stands against its limit, or is "" if the outpost doesn't say.
 func (t *tokenReport) deposits() string {
 	switch {
 	case t.NetDeposits == nil:
@@ -90,7 +90,7 @@ type issueCommand struct {
 	Account        string  `placeholder:"ACCOUNT" help:"A holder's account."`
 	Accounts       string  `placeholder:"30000-39999" help:"All of a bank's account numbers at this outpost. Put commas between several ranges."`
 	Bank           string  `placeholder:"NAME" help:"The bank's name, which is the same at every outpost. By default it keeps the one that it has."`
-	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit. A new bank needs one, and so does every bank after a restore."`
+	DepositLimit   *string `placeholder:"AMOUNT" help:"The most that the bank may deposit, net of withdrawals, with all its tokens. By default it keeps its limit. A bank needs one when it is new, when accounts change hands, and after a restore."`
 	UnusedAccounts string  `placeholder:"35000-39999" help:"The numbers that the bank has never given out. After a restore, its openings need these, or must name their accounts."`
 	At             string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
 	ReadOnly       bool    `help:"The holder may look but not pay."`
@@ -203,13 +203,13 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.Accounts != "" && r.DepositLimit == nil {
+	if r.NetDeposits != nil && r.DepositLimit == nil {
 		defer fmt.Fprintln(env.Stderr, "Warning: this bank can create any amount of money. To stop that, issue it a token with --deposit-limit.")
 	}
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(env.Stderr, "Issued the %s's token %s, good at %s until %s.\n", r.Role, r.ID, at, words.Time(r.ExpiresAt))
 		if r.Accounts != "" {
-			fmt.Fprintf(env.Stderr, "The bank %s has the accounts %s, and %s.\n", cmp.Or(r.Bank, "with no name"), r.Accounts, r.deposits())
+			fmt.Fprintf(env.Stderr, "The bank %s has the accounts %s, and %s.\n", cmp.Or(r.Bank, "with no name"), r.Accounts, cmp.Or(r.deposits(), "its deposits are shown once the restore has ended"))
 		}
 		if r.File == "" {
 			fmt.Fprintln(w, cmp.Or(r.Link, r.Secret))

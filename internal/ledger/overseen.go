@@ -63,6 +63,10 @@ func (l *Ledger) oversee(c *Control) (refusal error) {
 func (l *Ledger) recallRule() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if n := l.keeper.Revoked.Switches(); n%2 == 0 && l.overseer.Rule.On && l.format.Get() >= Format8 {
+		// The others last heard that it was off, but it may have been turned on again unheard. Only two people turn it off.
+		l.keeper.Revoked = l.keeper.Revoked.WithSwitches(n + 1)
+	}
 	l.overseer.Recall(l.keeper.Revoked.Switches()%2 == 1, l.order.Reading)
 }
 

@@ -3,8 +3,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -110,7 +108,10 @@ func (s *approvals) ListApprovals(ctx context.Context, in *api.ListApprovalsRequ
 
 func listApprovals(l *ledger.Ledger, only oversight.RequestID) (*api.ApprovalList, error) {
 	desk, trail, now := l.Oversight()
-	out := &api.ApprovalList{FourEyes: describeRule(desk.Rule), FinalPosition: uint64(l.FinalPosition())}
+	if l.Summary().Recovering && !desk.Rule.On { // the other outposts may know that it is on
+		return nil, errRuleUnknown
+	}
+	out := &api.ApprovalList{FourEyes: describeRule(desk.Rule), FinalPosition: shownPosition(l.Queries)}
 	for _, r := range desk.Requests {
 		if now >= r.Expires || only != 0 && r.ID != only {
 			continue
@@ -179,30 +180,4 @@ func (s *approvals) SetFourEyes(ctx context.Context, in *api.SetFourEyesRequest)
 		out.Vault = s.node.AwaitVault(ctx)
 		return out, nil
 	})
-}
-
-// checkKept makes sure that both people have seen each token that could move others' money after the rule is on. It gives the trail's count at that time.
-func (s *approvals) checkKept(ctx context.Context, in *api.SetFourEyesRequest) (seen uint64, _ error) {
-	l, err := s.ledgerFrom(ctx, s.node.Inspect)
-	if err != nil {
-		return 0, err
-	}
-	desk, trail, _ := l.Oversight()
-	if !in.Required || desk.Rule.On {
-		return trail.Count(), nil
-	}
-	var unnamed []string
-	for t := range l.Tokens(0) {
-		if t.Role != api.RoleGateway && t.Role != api.RoleBank || s.verifier.hasEnded(&t) || !s.node.TokenTime().Before(t.Expires) {
-			continue
-		}
-		if id := token.ID(t.ID).String(); !slices.Contains(in.KeepTokens, id) {
-			unnamed = append(unnamed, id)
-		}
-	}
-	if unnamed != nil {
-		return 0, rpc.Problemf(api.ReasonRejected, "one operator may have issued these gateways' and banks' tokens, which would still move money alone; "+
-			"look them up with `meridian token list`, and revoke each or name it with --keep-tokens: %s", strings.Join(unnamed, ","))
-	}
-	return trail.Count(), unlessUnread(l, nil)
 }

@@ -100,14 +100,20 @@ func (c *caller) hideFormerKeys(l *ledger.Queries, rows []ledger.Row) {
 type bankFacts struct {
 	banks    banking.State
 	holdings positions.Holdings
+	// amounts says whether it may give the bank's limit and net deposits.
+	amounts bool
 }
 
-func bankFactsOf(l *ledger.Queries) *bankFacts { return &bankFacts{l.Banks(), l.Holdings()} }
+func bankFactsOf(l *ledger.Queries, who *caller) *bankFacts {
+	return &bankFacts{l.Banks(), l.Holdings(), who.Role != token.Upkeep && !fromOldCopy(l)}
+}
 
 // addTo adds the name, the limit and the net deposits of a token's bank to its description.
 func (f *bankFacts) addTo(out *api.Token, t *ledger.Token) *api.Token {
 	if b := f.banks.Of(t.Accounts.At(0)); b != nil && !b.Remnant {
-		out.Bank, out.DepositLimitMinor, out.NetDepositsMinor = f.holdings.NameOf(t.Accounts), (*int64)(b.Limit), new(int64(b.Net))
+		if out.Bank = f.holdings.NameOf(t.Accounts); f.amounts {
+			out.DepositLimitMinor, out.NetDepositsMinor = (*int64)(b.Limit), new(int64(b.Net))
+		}
 	}
 	return out
 }

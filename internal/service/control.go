@@ -56,7 +56,7 @@ func (s *controls) ListConjunctions(ctx context.Context, _ *api.ListConjunctions
 		cutOff = append(cutOff, s.net().Name(o))
 	}
 	return inspect(ctx, s.reading, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
-		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), report.DescribePlan), CutOff: cutOff}, nil
+		return &api.ListConjunctionsResponse{FinalPosition: shownPosition(l.Queries), Plans: each(l.Plans(), report.DescribePlan), CutOff: cutOff}, nil
 	})
 }
 

@@ -57,13 +57,19 @@ func (s *tokenCalls) IssueTokens(ctx context.Context, in *api.IssueTokensRequest
 		if _, _, err := s.idOnce(ctx, func(by token.ID) token.ID { ids = s.verifier.tokens.IDsFor(by, request, len(accounts)); return ids[0] }); err != nil {
 			return nil, err
 		}
+		var call *ledger.Call
+		if record.ID = ledger.TokenID(ids[0]); in.Key != "" {
+			if call, err = s.issueOnce(ctx, record); err != nil {
+				return nil, err
+			}
+		}
 		var batch tokens.Batch
 		for i, id := range ids {
 			record.ID, record.Account = ledger.TokenID(id), accounts[i]
 			batch = batch.With(record)
 		}
 		// The log gets the last token, whose id has the others' beginning.
-		l, err := s.commitTokens(ctx, apiconnect.LedgerIssueTokensProcedure, record, ledger.Control{IssueTokens: batch})
+		l, err := s.commitTokens(ctx, apiconnect.LedgerIssueTokensProcedure, record, ledger.Control{IssueTokens: batch, Call: call})
 		if err != nil {
 			return nil, err
 		}

@@ -21,6 +21,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/oversight"
 	"meridian.example/meridian/internal/service/admission"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // Every change that staff make is recorded (R34), and an operator's needs a second person unless it is listed here (R33).
@@ -218,8 +219,27 @@ func (n overseenNode) Submit(ctx context.Context, batch *ledger.Batch) (ledger.R
 
 func (n overseenNode) Control(ctx context.Context, c ledger.Control) error {
 	_, err := commit(ctx, func(act *oversight.Act) (none struct{}, _ error) {
+		if err := n.checkRuleKnown(ctx, act, &c); err != nil {
+			return none, err
+		}
 		return none, n.Node.Control(ctx, acted(ctx, c, act))
 	})
+	return err
+}
+
+var errRuleUnknown = rpc.Problemf(api.ReasonHalted, "this outpost is being restored, and its copy may be from before the rule of two people; "+
+	"until the other outposts have agreed on the restore, it makes no change that the rule would guard, and issues no token that can pay")
+
+// checkRuleKnown holds back a guarded command until a restore's closing, which says whether the rule is on. Only an excuse may be needed to get there.
+// The ledger can't do this, since a restored outpost stays in its copy's format until all its replicas are back. It turns batches away itself.
+func (n overseenNode) checkRuleKnown(ctx context.Context, act *oversight.Act, c *ledger.Control) error {
+	if act == nil || act.Need == oversight.Nobody || c.Roster != nil && c.Roster.Excuse != nil {
+		return nil
+	}
+	l, err := n.Inspect(ctx)
+	if l != nil && err == nil && l.Summary().Recovering {
+		return errRuleUnknown
+	}
 	return err
 }
 

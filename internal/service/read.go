@@ -44,6 +44,17 @@ func inspect[T any](ctx context.Context, s *reading, f func(*ledger.Ledger) (T, 
 	return confirmed(ctx, s, l, f)
 }
 
+// fromOldCopy reports whether a ledger that inspect has given may have less of the history than the outpost has shown.
+func fromOldCopy(l *ledger.Queries) bool { return l.Summary().Recovering || l.Summary().CatchingUp }
+
+// shownPosition is the final position of such a ledger, or 0 if that might be a fall (R8).
+func shownPosition(l *ledger.Queries) uint64 {
+	if fromOldCopy(l) {
+		return 0
+	}
+	return uint64(l.FinalPosition())
+}
+
 func (s *reading) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
 	if err := who.AwaitRead(ctx); err != nil {

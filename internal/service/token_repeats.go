@@ -19,6 +19,7 @@ import (
 )
 
 // A keyed request for tokens acts once because their IDs are derived from it, and an ID is recorded once.
+// The record of an expired token is forgotten in time, so each such request is also recorded as a call, which never is.
 
 // keyedText is all of a request that tells it from another.
 func keyedText(in *api.IssueTokenRequest, claims *token.Claims) []byte {
@@ -72,6 +73,24 @@ func (s *tokenCalls) idOnce(ctx context.Context, derive func(sender token.ID) to
 	id = derive(s.verifier.tokens.Sender(who.Claims))
 	first, recorded := l.Token(ledger.TokenID(id))
 	return id, recorded || ended, unlessUnread(l, who.mayRepeat(cmp.Or(token.ID(first.Issuer), who.ID)))
+}
+
+// issueOnce gives the call under which to record a keyed request's first token. It makes sure that a repeat brings no new expiry.
+func (s *tokenCalls) issueOnce(ctx context.Context, record *ledger.Token) (*ledger.Call, error) {
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err != nil {
+		return nil, err
+	}
+	call, done := &ledger.Call{Fields: uint64(record.ID)}, false
+	if err := s.node.WithCold(ctx, func() (err error) { done, err = l.CarriedOut(call); return err }); err != nil {
+		return nil, s.node.Check(err)
+	}
+	if first, found := l.Token(record.ID); found { // it may be forgotten just ahead of the command
+		record.Issued, record.Expires = first.Issued, first.Expires
+	} else if done {
+		return nil, unlessUnread(l, rpc.Problemf(api.ReasonRejected, "this key has been used for the same request, whose tokens have expired; for new ones, use another key"))
+	}
+	return call, nil
 }
 
 // charterOnce is charter, unless the request is a repeat. It gives the call under which to record the token, if the request has a key.

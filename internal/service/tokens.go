@@ -68,8 +68,17 @@ func (s *tokenCalls) IssueToken(ctx context.Context, in *api.IssueTokenRequest) 
 			record.ID = ledger.TokenID(claims.ID)
 		}
 		command := ledger.Control{IssueToken: record}
+		if in.Key != "" {
+			if command.Call, err = s.issueOnce(ctx, record); err != nil {
+				return nil, err
+			}
+		}
 		if claims.Role == token.Bank {
-			if command.Call, err = s.charterOnce(ctx, in, claims, repeated); err != nil {
+			chartered, err := s.charterOnce(ctx, in, claims, repeated)
+			if err == nil && chartered != nil { // a command has one call, and a token that is known is not recorded twice
+				_, err = s.commitTokens(ctx, procedure, record, ledger.Control{IssueToken: record, Call: chartered})
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -80,7 +89,7 @@ func (s *tokenCalls) IssueToken(ctx context.Context, in *api.IssueTokenRequest) 
 		if first, found := l.Token(record.ID); found { // after a repeat, the record is that of the first attempt
 			record = &first
 		}
-		facts := bankFactsOf(l.Queries)
+		facts := bankFactsOf(l.Queries, callerOf(ctx))
 		if bank := facts.banks.Of(record.Accounts.At(0)); bank != nil { // a bank loses accounts only once all its tokens have ended
 			claims.Bank.ID = bank.ID
 		}
@@ -246,10 +255,10 @@ func (s *tokenCalls) ListTokens(ctx context.Context, in *api.ListTokensRequest) 
 		after = last - 1
 	}
 	return inspect(ctx, s.reading, gated(ctx, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
-		out, seen := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}, 0
+		out, seen := &api.ListTokensResponse{FinalPosition: shownPosition(l), AdminLife: uint64(l.AdminLife())}, 0
 		oldest, inUse := s.verifier.tokens.Generations()
 		out.OldestTokens, out.KeyGeneration = uint32(oldest), uint32(inUse)
-		who, banks := callerOf(ctx), bankFactsOf(l)
+		who, banks := callerOf(ctx), bankFactsOf(l, callerOf(ctx))
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			id := token.ID(t.ID)
 			if seen++; id > last {

@@ -164,6 +164,7 @@ class ApprovalList:
     approvals: list[Approval] = field(default_factory=list)
     """Oldest first."""
     final_position: int = 0
+    """0 during a restore."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -278,7 +279,7 @@ class BankSettlementPosition:
     covered_minor: int = 0
     """What restores have brought in for credits that were spent and then lost."""
     moved_minor: int = 0
-    """The balances of the accounts that it has gained, less those of the accounts that it has lost."""
+    """The balances of the accounts that it has gained, less those of the accounts that it has lost. It is whatever the other figures leave unexplained."""
     paid_minor: str = ""
     """Decimal sums of its payments to and from other banks. Net is received less paid, and all banks' nets add up to zero."""
     received_minor: str = ""
@@ -977,11 +978,11 @@ class IssueTokenRequest:
     link: bool = False
     """Makes the secret the code of a sign-in link, which is good only for one call of SignIn."""
     accounts: str = ""
-    """A bank's account numbers at this outpost, in up to 16 ranges, such as "30000-39999,50000-50999". Ranges that include
-    all of one bank's make a token of that bank. Any other overlap is "rejected" while that bank has a good token."""
+    """All of a bank's account numbers at this outpost, in up to 16 ranges, such as "30000-39999,50000-50999". The call is "rejected" while
+    a bank that would lose an account has a good token for it, or has issued one to its holder with a token that has not been revoked."""
     deposit_limit_minor: int | None = None
     """The most that the bank may raise its net deposits to. It holds for all the bank's tokens. By default
-    the bank keeps the limit that it has. A new bank needs one, and so does every bank after a restore."""
+    the bank keeps the limit that it has. A bank needs one when it is new, when accounts change hands, and after a restore."""
     unused_accounts: str = ""
     """Those of the bank's numbers that it has never given out, for openings that name none. Once the outpost has been
     restored, such openings are refused until this is given, since the restore may have lost accounts that payers know."""
@@ -990,7 +991,7 @@ class IssueTokenRequest:
     life in hex. A restore by the fifth release forgot those, and without them a repeat would set the bank's limit again."""
     bank: str = ""
     """The bank's name: a lower-case letter, and up to 31 more letters, digits and hyphens. The same name is the same bank at every outpost.
-    By default the bank keeps the name that it has. Another name is "rejected" while a bank that has been named has a good token."""
+    By default it is that of the one bank whose accounts are all included. To take accounts from a named bank, give a name."""
     person: str = ""
     """Whom an operator's token is for, in up to 64 lower-case letters, digits and . _ @ -. Only `meridian token issue` with the admin
     folder can name a person. Any other operator's token belongs to the same person as the token that issued it."""
@@ -1128,6 +1129,7 @@ class ListConjunctionsRequest:
 class ListConjunctionsResponse:
     plans: list[Plan] = field(default_factory=list)
     final_position: int = 0
+    """0 during a restore."""
     cut_off: list[str] = field(default_factory=list)
     """The outposts that reach the rest only through this one, and so are dark whenever it is."""
 
@@ -1175,6 +1177,7 @@ class ListTokensResponse:
     tokens: list[Token] = field(default_factory=list)
     """Up to 10,000, in order of id."""
     final_position: int = 0
+    """0 during a restore."""
     next_page: str = ""
     """Empty on the last page."""
     admin_life: int = 0
@@ -1897,6 +1900,9 @@ class SetFourEyesRequest:
     so the rule is turned on only once each is either named here or revoked."""
     key: str = ""
     """As in SetLeadRequest."""
+    keep_holders_until: Timestamp | None = None
+    """An operator may also have kept a holder's token that they issued. This keeps the holders' tokens that were issued up to a time, which
+    can't be in the future. Any other that can pay must be named or revoked, unless a bank's token that is named has issued it."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -2138,7 +2144,7 @@ class Token:
     share: Share | None = None
     """Missing if its payments are not limited."""
     accounts: str = ""
-    """These three are set for a bank's token. The limit is missing if the bank has none."""
+    """These three are set for a bank's token. The limit is missing if the bank has none. Both amounts are missing for an upkeep token, and during a restore."""
     deposit_limit_minor: int | None = None
     net_deposits_minor: int | None = None
     """The deposits and opening balances of the bank's accounts since the genesis, less their withdrawals, whoever made them."""
