@@ -3,7 +3,6 @@ package camt
 import (
 	"strings"
 
-	"github.com/google/uuid"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
@@ -93,20 +92,13 @@ func (w *Writer) texts(e *api.Entry) *texts {
 	return &texts{all}
 }
 
-// endToEndID is the payer's own, or else the key if that fits, as a UUID does without its hyphens.
+// endToEndID is only ever the payer's own, since a return may name the payment by it.
 // It is left out while the payment's details are missing, since NOTPROVIDED would be untrue.
 func endToEndID(e *api.Entry) string {
 	if e.EndToEndId != "" || e.LacksDetails() {
 		return e.EndToEndId
 	}
-	key := e.Key
-	if len(key) > maxID && uuid.Validate(key) == nil {
-		key = strings.ReplaceAll(key, "-", "")
-	}
-	if key == "" || len(key) > maxID {
-		return "NOTPROVIDED"
-	}
-	return key
+	return "NOTPROVIDED"
 }
 
 func accountID(account string) *otherID {
