@@ -565,7 +565,7 @@ func (x *RequestList) GetFinalPosition() uint64 {
 
 type MessageReport_Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "ACSC" if it is paid, "RJCT" if not, and "PDNG" if that is not known yet.
+	// "ACSC" if it is paid, and "RJCT" if it can never be made under its id. Anything else is "PDNG", and must keep its id when it is sent again.
 	Status string `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The ISO 20022 reason, unless it is paid.
 	Code          string  `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`

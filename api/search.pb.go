@@ -183,7 +183,10 @@ type FindReferenceRequest struct {
 	// The last page's next_page. It is refused if the rest of the request differs.
 	Page string `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	// As in a GetStatementRequest. With all_accounts, dated payments are always listed.
-	Unreleased    bool `protobuf:"varint,7,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	Unreleased bool `protobuf:"varint,7,opt,name=unreleased,proto3" json:"unreleased,omitempty"`
+	// With `account`: find only this payer's payments to it. The first page then also lists those whose details are pending or lost,
+	// since they may have the text. It sets details_awaited and details_lost only if both accounts have too many entries for that.
+	Payer         string `protobuf:"bytes,8,opt,name=payer,proto3" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +268,13 @@ func (x *FindReferenceRequest) GetUnreleased() bool {
 		return x.Unreleased
 	}
 	return false
+}
+
+func (x *FindReferenceRequest) GetPayer() string {
+	if x != nil {
+		return x.Payer
+	}
+	return ""
 }
 
 type FoundReferences struct {
@@ -425,7 +435,7 @@ const file_meridian_v1_search_proto_rawDesc = "" +
 	"\rFoundPayments\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
-	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xef\x01\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\x85\x02\n" +
 	"\x14FindReferenceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12!\n" +
 	"\fall_accounts\x18\x02 \x01(\bR\vallAccounts\x12\x12\n" +
@@ -435,7 +445,8 @@ const file_meridian_v1_search_proto_rawDesc = "" +
 	"\x04page\x18\x06 \x01(\tR\x04page\x12\x1e\n" +
 	"\n" +
 	"unreleased\x18\a \x01(\bR\n" +
-	"unreleased\"\xcf\x01\n" +
+	"unreleased\x12\x14\n" +
+	"\x05payer\x18\b \x01(\tR\x05payer\"\xcf\x01\n" +
 	"\x0fFoundReferences\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +

@@ -8,7 +8,9 @@ func (l *Ledger) followTerms(in *intake.Result) {
 		l.own.Holds.Reserve(id, *more)
 	}
 	for i := range in.Requests {
-		l.own.Holds.Hear(&in.Requests[i])
+		if e := &in.Requests[i]; e.ReturnReason() == 0 || l.own.Format.Get() >= Format8 {
+			l.own.Holds.Hear(e)
+		}
 	}
 	for _, e := range in.Events {
 		l.Roster.Note(e)

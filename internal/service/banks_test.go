@@ -102,7 +102,7 @@ func TestNoCallLetsABankAtAnotherBanksAccount(t *testing.T) {
 	}
 	// These take away what a request can be refused for, so that only its answer can keep the banks apart.
 	vague := map[string]string{
-		"AccountFeedRequest.account": "", "FindReferenceRequest.account": "", "all_accounts": "true",
+		"AccountFeedRequest.account": "", "FindReferenceRequest.account": "", "FindReferenceRequest.payer": "", "all_accounts": "true",
 		"like": "", "ListTokensRequest.id": "", "ListTokensRequest.account": "", "RevokeTokenRequest.id": quoted(owner.Token.Id),
 		"GetPaymentRequest.id": quoted(paid.Id), "GetPaymentRequest.payer": "", "GetPaymentRequest.key": "",
 	}

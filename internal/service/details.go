@@ -41,7 +41,8 @@ func (c *caller) isParty(l *ledger.Queries, row *ledger.Row) bool {
 // addDetails gives rows the details that the caller may see. A feed with late details and a search fill in their own, for accounts that the caller may read.
 func addDetails(ctx context.Context, l *ledger.Queries, rows []ledger.Row) error {
 	who := callerOf(ctx)
-	return l.AddDetails(rows, func(row *ledger.Row) bool { return who.isParty(l, row) })
+	mayRead := func(row *ledger.Row) bool { return who.isParty(l, row) }
+	return cmp.Or(l.AddDetails(rows, mayRead), l.BorrowDetails(rows, mayRead))
 }
 
 // withDetails is addDetails for the result of a read.
@@ -120,11 +121,26 @@ func (s *queries) partyTo(ctx context.Context, in *api.FindReferenceRequest) (la
 	}, err
 }
 
+// payerSought gives the payer to which a search is narrowed, if any.
+func (s *queries) payerSought(ctx context.Context, in *api.FindReferenceRequest) (entry.Account, error) {
+	if in.Payer == "" {
+		return 0, nil
+	} else if in.AllAccounts {
+		return 0, malformed("a payer goes with an account, and not with all_accounts")
+	}
+	payer, problem := s.account(ctx, in.Payer)
+	if problem != nil {
+		return 0, problem
+	}
+	return payer, nil
+}
+
 func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceRequest) (*api.FoundReferences, error) {
 	asked, sees, accountErr := s.partyTo(ctx, in)
 	within, periodErr := period(in.Since, in.Until)
 	reference, possible := finding.Parse(in.Text)
-	switch err := cmp.Or(accountErr, periodErr); {
+	payer, payerErr := s.payerSought(ctx, in)
+	switch err := cmp.Or(accountErr, periodErr, payerErr); {
 	case err != nil:
 		return nil, err
 	case !possible:
@@ -132,7 +148,7 @@ func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceReques
 	case within.Since.Position != 0 || within.Until.Position != 0:
 		return nil, malformed("a search's bounds are times, and not positions")
 	}
-	asked.search, asked.period = xxh3.HashStringSeed(reference.String(), asked.search+1), within
+	asked.search, asked.period = xxh3.HashStringSeed(reference.String(), asked.search+1+uint64(payer)), within
 	at, err := resume(in.Page, asked)
 	if err = cmp.Or(err, at.labelled()); err != nil {
 		return nil, err
@@ -146,7 +162,13 @@ func (s *queries) FindReference(ctx context.Context, in *api.FindReferenceReques
 			return none, err
 		}
 		awaited, lost = s.detailsAwaited(l), s.detailsLost(l) // first, so that what arrives meanwhile is found or still counted
-		page, err := l.FindReference(reference, at.period, func(row *ledger.Row) bool { return sees(l, row) }, at.place)
+		var page ledger.Page
+		var whole bool
+		if seen := func(row *ledger.Row) bool { return sees(l, row) }; payer.None() {
+			page, err = l.FindReference(reference, at.period, seen, at.place)
+		} else if page, whole, err = l.FindBetween(reference, payer, asked.account, at.period, seen, at.place); whole {
+			awaited, lost = nil, nil
+		}
 		s.dateCredits(l, page.Rows)
 		return page, err
 	})

@@ -131,7 +131,7 @@ var advice = map[ledger.Reason]string{
 	request.NotRefundable:    "only a payment can be refunded or returned, and not a refund or a return",
 	request.NotSpendable:     "the payment can be paid back only once its payee can spend it, and any backlog that it came ahead of has arrived",
 	request.ExceedsPayment:   "that is more than is left of the payment after its earlier refunds and returns",
-	request.TooManyRefunds:   "a payment can have at most 1,000 refunds",
+	request.TooManyRefunds:   "a payment can have at most 1,000 refunds, and 1,000 returns beyond those",
 	request.UnknownRequest:   "this account has had no such request to pay",
 	request.RequestAnswered:  "the request has been paid or declined already",
 	request.RequestExpired:   "the request has expired; its payee can send a new one",

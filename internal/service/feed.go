@@ -101,6 +101,8 @@ func (s *queries) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			page, err := source.next(l, at.place, limit)
 			if err == nil && !in.LateDetails {
 				err = addDetails(ctx, l, page.Rows)
+			} else if err == nil { // the feed has added all but those that returns borrow
+				err = l.BorrowDetails(page.Rows, func(*ledger.Row) bool { return true })
 			}
 			if err == nil && page.Expired != nil {
 				err = addDetails(ctx, l, page.Expired)

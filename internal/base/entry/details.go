@@ -136,5 +136,10 @@ func (s DetailsState) String() string {
 	return [...]string{"", "present", "pending", "lost", "elsewhere"}[s]
 }
 
+// FirstIsBareReturn reports whether the first entry is a return that has no details.
+func (p Packed) FirstIsBareReturn() bool {
+	return p.FirstFlags()&(FlagReach|FlagDetailed) == FlagReach && p.First().Kind() == Payment
+}
+
 // FirstHasDetails reports whether the first entry has details.
 func (p Packed) FirstHasDetails() bool { return p.FirstFlags()&FlagDetailed != 0 }

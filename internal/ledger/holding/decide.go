@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
@@ -32,12 +33,18 @@ func End(r *request.Request, hold *entry.Entry, earlier Sequels, now entry.Time)
 	return entry.Entry{Kind: kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, Extras: entry.Extra{Other: *r.Of, Sum: terms.Sum, Until: terms.Until}.Pack()}, refusal
 }
 
-// MostRefunds is how many refunds one payment can have. Each new one reads them all, while other payments wait.
+// MostRefunds is how many refunds and returns a payment can have before it takes no refund. Each new one reads them all, while other payments wait.
 const MostRefunds = 1000
 
+// MostReturns is that limit for a return, from format 8 on. It is higher, so that no holder can block a return with small refunds.
+const MostReturns = 2 * MostRefunds
+
 // Refund drafts the refund or the return of a payment, given the earlier ones of both kinds and whether its payee can spend it.
-func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable bool) (_ entry.Entry, refusal request.Reason) {
-	left := payment.Amount - earlier.Amount
+func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable bool, format formats.Format) (_ entry.Entry, refusal request.Reason) {
+	left, most := payment.Amount-earlier.Amount, MostRefunds
+	if r.Kind == request.Return && format >= formats.V8 {
+		most = MostReturns
+	}
 	switch {
 	case payment.Kind != entry.Payment || payment.From != r.To || payment.To != r.From || payment.RefundOf() != entry.ID{}:
 		refusal = request.NotRefundable
@@ -45,7 +52,7 @@ func Refund(r *request.Request, payment *entry.Entry, earlier Sequels, spendable
 		refusal = request.NotSpendable
 	case r.Amount > left || left <= 0:
 		refusal = request.ExceedsPayment
-	case earlier.Count >= MostRefunds:
+	case earlier.Count >= most:
 		refusal = request.TooManyRefunds
 	}
 	return entry.Entry{From: r.From, To: r.To, Amount: cmp.Or(r.Amount, left), Memo: r.Memo, Extras: entry.Returning(*r.Of, r.Why).Pack()}, refusal

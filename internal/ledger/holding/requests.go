@@ -106,7 +106,7 @@ func (k *Keeper) bookRequest(n entry.Number, ask *entry.Entry) {
 	k.Dated.File(calendar.Record{List: byPair, Place: at, Stream: k.Home, Time: entry.Time(ask.From), Account: ask.To, Amount: entry.Amount(n)})
 }
 
-// Hear follows another outpost's request to an account here, or its answer to one from here, once that entry is held.
+// Hear follows another outpost's request to an account here, its answer to one from here, or its return that has no details, once that entry is held.
 //
 // The calendar drops another stream's records only if they were final, so a record can outlast its entry. Reads
 // therefore check each against the stream. Such a record can only let a sender make one more request.
@@ -151,13 +151,10 @@ func Lists(record *calendar.Record, id entry.Account, e *entry.Entry) bool {
 }
 
 // AnswerFromAfar gives the number of the entry by which the payer's outpost, which is another, has answered an own request to pay, or 0.
-func (r Records) AnswerFromAfar(id entry.ID) (found entry.Number, failure error) {
-	err := r.naming(answers, id, func(record *calendar.Record, named entry.ID) {
-		n, err := r.Held.CountAt(record.Stream, record.Stamp)
-		e, _, readErr := r.Held.Get(record.Stream, n)
-		if failure = cmp.Or(failure, err, readErr); e.Stamp == record.Stamp && e.RequestOf() == named {
-			found = n
-		}
-	})
-	return found, cmp.Or(err, failure)
+func (r Records) AnswerFromAfar(id entry.ID) (entry.Number, error) {
+	found, err := r.namers(answers, id)
+	if len(found) == 0 {
+		return 0, err
+	}
+	return found[len(found)-1], err
 }

@@ -1,10 +1,12 @@
 package holding_test
 
 import (
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/holding"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -82,4 +84,24 @@ func TestAReturnsRetryIsKnown(t *testing.T) {
 	loseKeys(mars)
 	r.Key = ""
 	Want(t, "after its key was lost", mars.Request(r).Reason, ledger.PossibleDuplicate)
+}
+
+func TestNoHolderBlocksAReturnWithSmallRefunds(t *testing.T) {
+	for format, returns := range map[ledger.Format]int{ledger.Format7: 0, ledger.Format8: holding.MostReturns - holding.MostRefunds} {
+		mars := NewOutpost(t, Mars)
+		mars.Founded, mars.Writes = format, format
+		mars.Crash()
+		mars.Request(ledger.Request{Kind: entry.Deposit, To: customer, Amount: 5000})
+		sale := mars.Pay(customer, shop, 5000).ID(Mars)
+		accepted := func(r ledger.Request) int {
+			b := new(ledger.Batch)
+			for range holding.MostRefunds + 1 {
+				r.Key = mars.NewKey()
+				b.Requests = append(b.Requests, r)
+			}
+			return slices.IndexFunc(mars.Submit(b), func(a ledger.Answer) bool { return a.Reason == request.TooManyRefunds })
+		}
+		Want(t, "the refunds", accepted(refund(sale, customer, 1)), holding.MostRefunds)
+		Want(t, "the returns after them", accepted(giveBack(sale, customer, 1)), returns)
+	}
 }

@@ -1,6 +1,9 @@
 package holding
 
 import (
+	"cmp"
+	"slices"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/dating"
@@ -19,7 +22,7 @@ const (
 	byAccount
 	// requests lists the requests to pay from or to this outpost's accounts, as byAccount does holds. A record has only its place and its stream.
 	requests
-	// answers is sequels for other outposts' answers to the own requests to pay.
+	// answers is sequels for other outposts' answers to the own requests to pay, and from format 8 on for their returns that have no details.
 	answers
 	// byPair lists the own requests to pay by a hash of their accounts, and by when they stop counting against their sender.
 	// A record's Time holds the sender, its Account the payer, and its Amount the entry's number.
@@ -79,6 +82,26 @@ func (r Records) naming(list calendar.List, id entry.ID, visit func(*calendar.Re
 	return nil
 }
 
+// PaidBackBy gives the numbers, in the stream of its payee's home, of a payment's refunds and returns. If that is another outpost, it gives only the returns that have no details.
+func (r Records) PaidBackBy(id entry.ID, payeeHere bool) ([]entry.Number, error) {
+	if payeeHere {
+		return r.namers(sequels, id)
+	}
+	return r.namers(answers, id)
+}
+
+// namers gives the numbers of the entries that a list has for a held one. It checks each against its stream, since a record can outlast its entry.
+func (r Records) namers(list calendar.List, id entry.ID) (found []entry.Number, failure error) {
+	err := r.naming(list, id, func(record *calendar.Record, named entry.ID) {
+		n, err := r.Held.CountAt(record.Stream, record.Stamp)
+		e, _, readErr := r.Held.Get(record.Stream, n)
+		if failure = cmp.Or(failure, err, readErr); e.Stamp == record.Stamp && e.Extras.Fields().Other == named {
+			found = append(found, n)
+		}
+	})
+	return slices.Compact(found), cmp.Or(err, failure)
+}
+
 // sequelRecord stands for an entry that names another.
 func sequelRecord(list calendar.List, e *entry.Entry) calendar.Record {
 	other := e.Extras.Fields().Other
@@ -96,6 +119,24 @@ func (r Records) formerNumbers(id entry.ID) entry.Range {
 		covers += cut.Covers
 	}
 	return entry.Range{First: 1}
+}
+
+// NumberNow gives the number that the entry which had an id has now, or 0 if a restore has lost that entry.
+func (r Records) NumberNow(id entry.ID) (entry.Number, error) {
+	if !r.Closings.Lost(id) {
+		return id.Number, nil
+	}
+	var covers entry.Number
+	for _, c := range r.Closings {
+		cut, _ := c.Cut(id.Stream)
+		covers += cut.Covers
+	}
+	for n := id.Number; n <= id.Number+covers; n++ {
+		if same, err := r.became(id, r.Closings.Name(id.Stream, n)); same || err != nil {
+			return n, err
+		}
+	}
+	return 0, nil
 }
 
 // mostCovers bounds the search of became. No restore is taken to put more covers before an entry that it makes again.

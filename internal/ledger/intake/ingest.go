@@ -35,7 +35,7 @@ type Result struct {
 	// Reserved sums by account what their holds have changed, and Changes has their entries that close or rename an account.
 	Reserved table.Table[entry.Amount]
 	Changes  []entry.Entry
-	// Requests are their requests to pay that ask this outpost's accounts, and their answers to those from here.
+	// Requests are their requests to pay that ask this outpost's accounts, their answers to those from here, and their returns to here that have no details.
 	Requests []entry.Entry
 	// Events are their entries that change the roster.
 	Events []roster.Event
@@ -87,11 +87,11 @@ func (ig *Ingester) Ingest(next *Step, known []order.Heard) (in Result) {
 			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
 			in.Openings = append(in.Openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
-		for rest, n := run.Entries, run.First; (run.Manages || run.Flags&entry.FlagTerms != 0) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
+		for rest, n := run.Entries, run.First; (run.Manages || run.Flags&(entry.FlagTerms|entry.FlagReach) != 0) && run.Stream != ig.Home && len(rest) > 0; rest, n = rest[rest.First().Size():], n+1 {
 			switch h, more := rest.First(), rest.FirstReserves(); {
 			case more != 0:
 				*in.Reserved.At(h.From()) += more
-			case h.To().Home() == ig.Home && rest.FirstIsOfRequest():
+			case h.To().Home() == ig.Home && (rest.FirstIsOfRequest() || rest.FirstIsBareReturn()):
 				in.Requests = rest[:h.Size()].Unpack(in.Requests)
 			case h.Kind() == entry.Close || h.Kind() == entry.Rename:
 				in.Changes = rest[:h.Size()].Unpack(in.Changes)

@@ -253,6 +253,9 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	if ba.putOff(o, a); err != nil || a.Outcome != 0 {
 		return err
 	}
+	if err = ba.claimOrder(b, i, a); err != nil || a.Outcome != 0 {
+		return err
+	}
 	switch {
 	case b.Bank.ID != 0 && (o.Kind == entry.Open || o.Kind == entry.Deposit):
 		ba.decideForBank(a, b.Bank, *o)

@@ -11,7 +11,7 @@ import (
 // answerRow would, in three passes: keys, money and records. Each short loop overlaps its own waits for memory (journal/three-passes.md).
 func (ba *Applier) answerNew(b *request.LoggedBatch, first int) int {
 	payments := 0
-	for rows := b.Rows[first:min(first+keys.MaxNew, len(b.Rows))]; payments < len(rows) && rows[payments].Kind == entry.Payment && ba.doubt(&rows[payments]) == 0; {
+	for rows := b.Rows[first:min(first+keys.MaxNew, len(b.Rows))]; payments < len(rows) && rows[payments].Kind == entry.Payment && ba.doubt(&rows[payments]) == 0 && !ba.isOrder(b, first+payments); {
 		payments++
 	}
 	end, answers := first+ba.Keys.NewRows(b, first, payments), ba.scratch.answers

@@ -118,7 +118,7 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 		}
 		earlier, err := ba.records().SequelsOf(*r.Of)
 		if r.Kind == request.Refund || r.Kind == request.Return {
-			e, refusal = holding.Refund(r, &named, earlier, spendable)
+			e, refusal = holding.Refund(r, &named, earlier, spendable, ba.Format.Get())
 		} else {
 			e, refusal = holding.End(r, &named, earlier, now)
 		}

@@ -28,13 +28,13 @@ func (qs *Queries) FindReference(r finding.Reference, period Period, sees func(*
 	}
 	candidates, below := qs.References.Candidates(r, below)
 	rows, left, err := qs.FindDetails(candidates, rest, r.In)
+	if err == nil { // a return has its payment's accounts
+		rows, err = qs.current().withBorrowers(slices.DeleteFunc(rows, func(row Row) bool { return !sees(&row) }))
+	}
 	if err != nil {
 		return page, err
 	}
-	last, _ := period.last()
-	page.Rows = slices.DeleteFunc(rows, func(row Row) bool {
-		return period.Since.follows(&row.Entry) || last.precedes(&row.Entry) || !sees(&row)
-	})
+	page.Rows = slices.DeleteFunc(rows, func(row Row) bool { return !period.has(&row) || !sees(&row) })
 	if len(left) > 0 {
 		below = left[0] + 1
 	}
@@ -42,6 +42,12 @@ func (qs *Queries) FindReference(r finding.Reference, period Period, sees func(*
 		page.Next = at.encodeCursor(referenceCursor, []entry.Number{entry.Number(below)})
 	}
 	return page, nil
+}
+
+// has reports whether a row lies in a period of times.
+func (p Period) has(row *Row) bool {
+	last, _ := p.last()
+	return !p.Since.follows(&row.Entry) && !last.precedes(&row.Entry)
 }
 
 // resumeReference reads a cursor. A restore may have taken back what earlier pages gave, or replaced the log of details.

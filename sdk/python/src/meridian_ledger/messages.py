@@ -693,6 +693,9 @@ class FindReferenceRequest:
     """The last page's next_page. It is refused if the rest of the request differs."""
     unreleased: bool = False
     """As in a GetStatementRequest. With all_accounts, dated payments are always listed."""
+    payer: str = ""
+    """With `account`: find only this payer's payments to it. The first page then also lists those whose details are pending or lost,
+    since they may have the text. It sets details_awaited and details_lost only if both accounts have too many entries for that."""
 
 
 @dataclass(kw_only=True, slots=True)
@@ -1363,7 +1366,7 @@ class MessageReport:
 @dataclass(kw_only=True, slots=True)
 class MessageReportTransaction:
     status: str = ""
-    """"ACSC" if it is paid, "RJCT" if not, and "PDNG" if that is not known yet."""
+    """"ACSC" if it is paid, and "RJCT" if it can never be made under its id. Anything else is "PDNG", and must keep its id when it is sent again."""
     code: str = ""
     """The ISO 20022 reason, unless it is paid."""
     answer: Answer | None = None
