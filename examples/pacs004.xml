@@ -13,6 +13,10 @@
       <OrgnlUETR>0b3d5f0e-6f43-4c1e-9d57-2a7c8e41b9a6</OrgnlUETR>
       <RtrdIntrBkSttlmAmt Ccy="EUR">45.00</RtrdIntrBkSttlmAmt>
       <RtrRsnInf><Rsn><Cd>AC06</Cd></Rsn><AddtlInf>The account is blocked</AddtlInf></RtrRsnInf>
+      <OrgnlTxRef>
+        <DbtrAcct><Id><Othr><Id>mars:1</Id></Othr></Id></DbtrAcct>
+        <CdtrAcct><Id><Othr><Id>mars:2</Id></Othr></Id></CdtrAcct>
+      </OrgnlTxRef>
     </TxInf>
   </PmtRtr>
 </Document>

@@ -80,7 +80,7 @@ func (c *messageCommand) Run(ctx context.Context, env *Env) error {
 		return &exitError{exitUnsettled, fmt.Errorf("%d of %d transactions are pending, and some look like entries that lost their keys in a restore.\n"+
 			"Compare those with your records. Send only the ones that were not made, in a message of their own, with --allow-duplicate", pending, all)}
 	case pending > 0:
-		return &exitError{exitUnsettled, fmt.Errorf("%d of %d transactions are pending. The report says why, and when or how to send them again", pending, all)}
+		return &exitError{exitUnsettled, fmt.Errorf("%d of %d transactions are pending. The report says why. Keep their ids when you send them again", pending, all)}
 	case rejected > 0:
 		return fmt.Errorf("%d of %d transactions are rejected, and the report says why", rejected, all)
 	}
@@ -100,7 +100,7 @@ func (c *messageCommand) outpost(ctx context.Context, env *Env, m *clearing.Mess
 		return nil, err
 	}
 	status, err := home.GetStatus(ctx, &api.GetStatusRequest{})
-	return &clearing.Outpost{Calls: home, Name: name, Now: status.GetClock().AsTime(), AllowDuplicate: c.AllowDuplicate, Explain: func(err error) (reason, message string) {
+	return &clearing.Outpost{Calls: home, Name: name, Now: status.GetClock().AsTime(), AllowDuplicate: c.AllowDuplicate, Status: status, Explain: func(err error) (reason, message string) {
 		if failed, ok := errors.AsType[*client.Error](err); ok {
 			return failed.Reason, failed.Message
 		}

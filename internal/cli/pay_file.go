@@ -22,6 +22,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/clearing"
 	"meridian.example/meridian/internal/sheet"
 	"meridian.example/meridian/internal/sheet/payrun"
 )
@@ -215,6 +216,10 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, option
 			return time.Time{}, err
 		}
 		return run.TimeAt(ctx, payer)
+	}
+	options.CheckCurrency = func(payer entry.Account) error {
+		status, err := payrun.RetryRateLimited(ctx, run.Outposts[payer.Home()].GetStatus, new(api.GetStatusRequest))
+		return cmp.Or(err, clearing.CheckCurrency(status, run.Network.Name(payer.Home())))
 	}
 	payments, err := readSheet(ctx, env, f.File, func(source io.Reader) ([]sheet.Payment, []string, error) {
 		return sheet.Payments(source, run.Network, options)

@@ -25,10 +25,10 @@ func (f *resultsFile) writeStatuses(report *iso20022.Report, rows []*payrun.Row)
 			s.Status = iso20022.Settled
 		case row.Status == payrun.Unsettled:
 			s.Status, s.Answer.Message = iso20022.Pending, "it is not settled; run the file again"
-		case row.Reason == payrun.ReasonInDoubt, row.Reason == api.ReasonPossibleDuplicate: // it may have been paid
-			s.Status = iso20022.Pending
-		default:
+		case row.Rejected():
 			s.Status = iso20022.Rejected
+		default:
+			s.Status = iso20022.Pending
 		}
 	}
 	if f.stream != nil {

@@ -24,7 +24,7 @@ func (h handlers) SubmitMessage(ctx context.Context, in *api.SubmitMessageReques
 		if errors.Is(err, clearing.ErrTooMany) || err == nil && m.Returns() && len(m.Transactions) > api.MaxReturns {
 			return nil, errLongMessage
 		}
-		here := clearing.Outpost{Calls: h, Name: s.net().Name(s.home), Now: s.node.Now().UTC(), Explain: explainProblem, AllowDuplicate: in.AllowDuplicate}
+		here := clearing.Outpost{Calls: h, Name: s.net().Name(s.home), Now: s.node.Now().UTC(), Explain: explainProblem, AllowDuplicate: in.AllowDuplicate, Status: s.node.Status()}
 		if err == nil {
 			err = here.Check(m)
 		}

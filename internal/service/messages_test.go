@@ -25,8 +25,13 @@ func transfers(count int, from string) []byte {
 		`<DbtrAcct><Id><Othr><Id>`+from+`</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>earth-1:2</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>`)
 }
 
-func returns(count int) []byte {
-	return message("pacs.004.001.09", "PmtRtr", count, `<TxInf><OrgnlEndToEndId>inv-%d</OrgnlEndToEndId><RtrdIntrBkSttlmAmt Ccy="XXX">0.01</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn></RtrRsnInf></TxInf>`)
+func isoAccount(name, account string) string {
+	return fmt.Sprintf("<%s><Id><Othr><Id>%s</Id></Othr></Id></%[1]s>", name, account)
+}
+
+func returns(count int, payer string) []byte {
+	return message("pacs.004.001.09", "PmtRtr", count, `<TxInf><OrgnlEndToEndId>inv-%d</OrgnlEndToEndId><RtrdIntrBkSttlmAmt Ccy="XXX">0.01</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn></RtrRsnInf>`+
+		`<OrgnlTxRef>`+isoAccount("DbtrAcct", payer)+isoAccount("CdtrAcct", "earth-1:2")+`</OrgnlTxRef></TxInf>`)
 }
 
 func TestAMessageIsCarriedOutOnceAtAnyReplica(t *testing.T) {
@@ -43,13 +48,13 @@ func TestAMessageIsCarriedOutOnceAtAnyReplica(t *testing.T) {
 		if report.Status != "ACSC" || len(report.Transactions) != 300 || !strings.Contains(report.Document, "<ClrSysRef>"+report.Transactions[299].Answer.Id+"<") {
 			t.Fatalf("the payments get %.500s", report.Document)
 		}
-		if report := rig.Must(n.Client(0, slot, client.Config{}).SubmitMessage(ctx, &api.SubmitMessageRequest{Document: returns(5)}))(t); report.Status != "ACSC" {
+		if report := rig.Must(n.Client(0, slot, client.Config{}).SubmitMessage(ctx, &api.SubmitMessageRequest{Document: returns(5, "earth-1:1")}))(t); report.Status != "ACSC" {
 			t.Fatalf("the returns get %s", report.Document)
 		}
 	}
 	equal(t, "what the payee has kept", available()-before, 595)
 	for reason, documents := range map[string][][]byte{
-		api.ReasonTooLarge:  {transfers(api.MaxBatch+1, "earth-1:1"), returns(api.MaxReturns + 1)},
+		api.ReasonTooLarge:  {transfers(api.MaxBatch+1, "earth-1:1"), returns(api.MaxReturns+1, "earth-1:1")},
 		api.ReasonMalformed: {nil, transfers(1, "earth-2:1"), transfers(2, "earth-1:1")[:400]},
 	} {
 		for _, document := range documents {

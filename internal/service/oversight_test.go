@@ -281,6 +281,6 @@ func TestABanksChangesAreRecordedAndNeedNoApproval(t *testing.T) {
 
 	paid := rig.Must(bank.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: transfers(1, "earth-1:3")}))(t)
 	equal(t, "a message's payment, and its records", paid.Transactions[0].Status+events(o.news()), "ACSC")
-	back := rig.Must(bank.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: returns(1)}))(t)
+	back := rig.Must(bank.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: returns(1, "earth-1:3")}))(t)
 	equal(t, "a message's return, and its records", back.Transactions[0].Status+" "+events(o.news()), "ACSC done SubmitMessage")
 }

@@ -24,6 +24,8 @@ type Options struct {
 	DebitNow bool
 	// Report, if set, is given what a pain.001 file calls itself and each of its rows. No other file is then read.
 	Report *iso20022.Report
+	// CheckCurrency, if set, fails if a payer's home takes no file that names a currency just now. It is called once for each home of a pain.001.
+	CheckCurrency func(payer entry.Account) error
 	// Now gives the time at a payer's home. It is called once for each home that has dates to pay. The default is this machine's time.
 	Now func(payer entry.Account) (time.Time, error)
 }

@@ -17,31 +17,23 @@ type Transaction struct {
 	Original
 	Amount   entry.Amount
 	Currency string
-	// Date is that of settlement, or zero.
+	// Date is the day of settlement as it is written, at midnight UTC, or zero.
 	Date time.Time
 	// From and To are a payment's accounts. A return may give those of the returned payment.
 	From, To  string
 	PayeeName string
-	// Text is a payment's remittance text, or what a return says of its reason.
-	Text string
+	// Remittance is a payment's text. A return may give that of the returned payment.
+	Remittance string
 	// Return is set in a pacs.004.
 	Return *Return
-}
-
-// Return is what only a return has.
-type Return struct {
-	Reason entry.ReturnReason
-	// ClearingReference and Paid are the returned payment's id and amount, if they are given.
-	ClearingReference string
-	Paid              entry.Amount
 }
 
 const (
 	returnElement = "TxInf"
 
-	settledField, returnedField, paidField = "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt"
-	settlementDate, reasonField            = "IntrBkSttlmDt", "RtrRsnInf/Rsn/Cd"
-	settledTotal, returnedTotal            = "GrpHdr/TtlIntrBkSttlmAmt", "GrpHdr/TtlRtrdIntrBkSttlmAmt"
+	settledField, returnedField = "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt"
+	settlementDate              = "IntrBkSttlmDt"
+	settledTotal, returnedTotal = "GrpHdr/TtlIntrBkSttlmAmt", "GrpHdr/TtlRtrdIntrBkSttlmAmt"
 )
 
 func groupFields(more ...string) []string {
@@ -60,8 +52,7 @@ var interbank = []layout{{
 	namespace: regexp.MustCompile(`(pacs\.004\.\d{3}\.\d\d)`), enveloped: true,
 	parts: []partLayout{
 		{name: "PmtRtr", fields: groupFields(returnedTotal, "OrgnlGrpInf/"+reasonField)},
-		{name: returnElement, texts: []string{"RtrRsnInf/AddtlInf"}, fields: append(accountFields("OrgnlTxRef/DbtrAcct", "OrgnlTxRef/CdtrAcct"),
-			"RtrId", "OrgnlEndToEndId", "OrgnlUETR", "OrgnlClrSysRef", paidField, returnedField, settlementDate, reasonField)},
+		returnLayout,
 	},
 }}
 
@@ -71,11 +62,17 @@ var errNotInterbank = errors.New("a message between banks must be a pacs.008 or 
 // of every mistake, take's errors included. A message is good only if there was none.
 func ReadInterbank(source io.Reader, take func(Transaction) error, report func(line int, err error)) Header {
 	var all tally
+	var currency string
 	w := walker{layouts: interbank, unknown: errNotInterbank, end: func(parts []*part) {
 		message, p := parts[0], parts[len(parts)-1]
 		if p == message {
 			if reporter(report).controlMessage(message, all, settledTotal, returnedTotal); all.count == 0 {
 				report(p.line, errors.New("it lists no transactions; a whole message can't be returned at once"))
+			}
+			for _, total := range []string{settledTotal, returnedTotal} {
+				if stated := message.get(total); currency != "" && stated.given && stated.currency != currency {
+					report(stated.line, otherCurrency(stated, currency))
+				}
 			}
 			return
 		}
@@ -87,19 +84,42 @@ func ReadInterbank(source io.Reader, take func(Transaction) error, report func(l
 		var badAmount, badDate error
 		t.Amount, badAmount = amount(p, sum)
 		all.add(t.Amount, badAmount)
-		if t.Currency, t.Text = p.get(sum).currency, p.text(); !entry.ValidText(t.Text) {
-			err = cmp.Or(err, fmt.Errorf("its texts have over %d characters in all", entry.MaxMemoRunes))
-		}
+		t.Currency = p.get(sum).currency
+		currency = cmp.Or(currency, t.Currency)
 		if date := firstGiven(p.get(settlementDate), message.get("GrpHdr/"+settlementDate)); date.given {
-			t.Date, badDate = moment(date)
+			t.Date, badDate = day(date)
 		}
-		_, badUETR := entry.ParseUETR(t.UETR)
-		if err = cmp.Or(err, badAmount, badDate, badUETR); err == nil {
+		if err = cmp.Or(badAmount, err, badDate, t.checkTexts()); err == nil {
 			err = take(t)
 		}
 		reporter(report).reportIn(p, all, err)
 	}}
 	return w.read(source, report)
+}
+
+// checkTexts finds what the ledger would not take, so that a message never stops at it halfway.
+func (t *Transaction) checkTexts() error {
+	switch {
+	case !entry.ValidText(t.Remittance), t.Return != nil && !entry.ValidText(t.Return.Memo):
+		return fmt.Errorf("its texts have over %d characters in all", entry.MaxMemoRunes)
+	case !entry.ValidText(t.PayeeName):
+		return fmt.Errorf("Cdtr/Nm has over %d characters", entry.MaxMemoRunes)
+	}
+	_, badUETR := entry.ParseUETR(t.UETR)
+	return cmp.Or(badUETR, (&entry.Details{EndToEndID: t.EndToEndID}).Check())
+}
+
+func otherCurrency(stated field, currency string) error {
+	return mistakef(stated.line, "%s has the currency %.10q, and must have %s", stated.name, stated.currency, currency)
+}
+
+// day reads a date, and drops any offset or time of day.
+func day(date field) (time.Time, error) {
+	t, err := moment(date)
+	if written, bad := time.Parse(time.DateOnly, date.text[:min(len(date.text), len(time.DateOnly))]); bad == nil {
+		t = written
+	}
+	return t, err
 }
 
 func firstGiven(own, groups field) field {
@@ -122,7 +142,7 @@ func identifiers(p *part, into map[string]*string) (err error) {
 }
 
 func payment(_, p *part) (t Transaction, _ error) {
-	t.UETR, t.PayeeName = p.get("PmtId/UETR").text, p.get("Cdtr/Nm").text
+	t.UETR, t.PayeeName, t.Remittance = p.get("PmtId/UETR").text, p.get("Cdtr/Nm").text, p.text(remittanceNames...)
 	var badFrom, badTo error
 	badID := identifiers(p, map[string]*string{"PmtId/InstrId": &t.InstructionID, "PmtId/EndToEndId": &t.EndToEndID, "PmtId/TxId": &t.TransactionID})
 	if badID == nil && !provided(t.TransactionID) && t.UETR == "" {
@@ -131,22 +151,4 @@ func payment(_, p *part) (t Transaction, _ error) {
 	t.From, badFrom = account(p, "DbtrAcct")
 	t.To, badTo = account(p, "CdtrAcct")
 	return t, cmp.Or(badID, badFrom, badTo)
-}
-
-func returned(message, p *part) (t Transaction, err error) {
-	t.UETR, t.Return = p.get("OrgnlUETR").text, &Return{ClearingReference: p.get("OrgnlClrSysRef").text}
-	err = identifiers(p, map[string]*string{"RtrId": &t.TransactionID, "OrgnlEndToEndId": &t.EndToEndID})
-	var bad error
-	reason := firstGiven(p.get(reasonField), message.get("OrgnlGrpInf/"+reasonField))
-	if t.Return.Reason, bad = entry.ParseReturnReason(reason.text); bad != nil {
-		err = cmp.Or(err, mistakef(p.get(reasonField).line, "%s is %.40q, but %v", reasonField, reason.text, bad))
-	}
-	if p.get(paidField).given {
-		t.Return.Paid, bad = amount(p, paidField)
-		err = cmp.Or(err, bad)
-	}
-	// These only narrow the search, so an account that is missing or an IBAN is passed over.
-	t.From, _ = account(p, "OrgnlTxRef/DbtrAcct")
-	t.To, _ = account(p, "OrgnlTxRef/CdtrAcct")
-	return t, err
 }

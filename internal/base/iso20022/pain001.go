@@ -87,7 +87,7 @@ func (r *reader) end(parts []*part) {
 }
 
 func (r *reader) endTransfer(block, p *part) {
-	t := Transfer{Line: p.line, Currency: p.get(amountField).currency, PayeeName: p.get("Cdtr/Nm").text, Remittance: p.text()}
+	t := Transfer{Line: p.line, Currency: p.get(amountField).currency, PayeeName: p.get("Cdtr/Nm").text, Remittance: p.text(remittanceNames...)}
 	t.Original = Original{Block: block.get("PmtInfId").text, InstructionID: p.get("PmtId/InstrId").text, EndToEndID: p.get("PmtId/EndToEndId").text, UETR: p.get("PmtId/UETR").text}
 	var badReference, badAmount, badTo, badFrom, badDate error
 	t.Reference, badReference = reference(p)

@@ -41,8 +41,8 @@ func (o *Original) OwnID() string {
 // The statuses that reports use. Only a whole message can be Partial.
 const (
 	Settled  = "ACSC" // the payer has been debited, for good
-	Rejected = "RJCT"
-	Pending  = "PDNG" // it is not known to be paid, and must be sent again
+	Rejected = "RJCT" // the ledger has recorded a refusal or another transaction under its id
+	Pending  = "PDNG" // anything else, which must keep its id when it is sent again
 	Partial  = "PART"
 )
 
@@ -59,7 +59,7 @@ var reasonCodes = map[string]string{
 	"invalid_account": "AC01", "unknown_account": "AC02", "unknown_payee": "AC03", "account_closed": "AC05", "payee_closed": "AC07",
 	"frozen": "AC06", "frozen_by_operator": "AC06", "forbidden": "AG01", "not_refundable": "AG03", "invalid_amount": "AM12",
 	"insufficient_funds": "AM04", "exceeds_payment": "AM09", "daily_limit": "AM14", "payee_name_mismatch": "BE01", "cancelled": "DS02",
-	"key_reused": "AM05", "payer_changed": "AM05", "possible_duplicate": "AM05",
+	"key_reused": "AM05", "payer_changed": "AM05", "possible_duplicate": "AM05", "record_missing": "AM05", "refusal_in_doubt": "AM05",
 }
 
 // Code is the standard's reason for a status other than Settled. NARR says that only words give it.
@@ -184,6 +184,9 @@ func (w writer) status(s *Status, customer, old bool) {
 		const longestNote = 105
 		for piece := range slices.Chunk([]rune(note), longestNote) {
 			w.element("AddtlInf", string(piece))
+		}
+		if s.Status == Pending { // another copy of it may have been made, or may yet be
+			w.element("AddtlInf", "Keep its id when you send it again")
 		}
 		w.markup("</StsRsnInf>")
 	}

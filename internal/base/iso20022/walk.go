@@ -53,7 +53,7 @@ type part struct {
 	// depth is how many elements enclose it, and pathStart is where its fields' names start in the walker's path.
 	depth, pathStart int
 	fields           []field
-	joined           []string
+	repeated         []field
 }
 
 type field struct {
@@ -70,7 +70,16 @@ func (p *part) get(name string) field {
 	return field{name: name, line: p.line}
 }
 
-func (p *part) text() string { return strings.Join(p.joined, " ") }
+// text joins the texts that have some names.
+func (p *part) text(names ...string) string {
+	var texts []string
+	for _, f := range p.repeated {
+		if slices.Contains(names, f.name) {
+			texts = append(texts, f.text)
+		}
+	}
+	return strings.Join(texts, " ")
+}
 
 func (p *part) add(f field) error {
 	if f.name == dateField+"/Dt" || f.name == dateField+"/DtTm" { // as version 09 has it
@@ -78,7 +87,7 @@ func (p *part) add(f field) error {
 	}
 	switch {
 	case f.text != "" && slices.Contains(p.texts, f.name):
-		p.joined = append(p.joined, f.text)
+		p.repeated = append(p.repeated, f)
 	case !slices.Contains(p.partLayout.fields, f.name):
 	case p.get(f.name).given:
 		return fmt.Errorf("this %s has a second %s", p.name, f.name)

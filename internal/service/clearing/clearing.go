@@ -2,6 +2,9 @@
 //
 // It makes only the API's own calls, under keys that follow from the message. So a replica and the command line
 // run the same code, and a message can be sent again by either way, with any token that may act on its accounts.
+//
+// A bank answers a rejection with a new id. So a transaction is rejected only if the ledger has recorded something under
+// its id that keeps it from ever being made. A mistake fails the whole message, and whatever else is not made is pending.
 package clearing
 
 import (
@@ -18,6 +21,8 @@ import (
 	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/request"
+	"meridian.example/meridian/internal/replica/status"
 )
 
 // Calls is the part of the API that messages need.
@@ -25,7 +30,6 @@ type Calls interface {
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	ReturnPayment(context.Context, *api.ReturnPaymentRequest) (*api.Answer, error)
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
-	GetStatement(context.Context, *api.GetStatementRequest) (*api.Statement, error)
 	FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 }
@@ -57,10 +61,17 @@ func Read(source io.Reader, n *network.Network, most int) (*Message, error) {
 		}
 		m.Transactions = append(m.Transactions, t)
 		id := identity(&t)
-		if seen[id]++; id != "" && seen[id] > 1 {
-			return fmt.Errorf("an earlier one has the same id, %q", id)
+		known := id
+		if id == "" {
+			known = termsOf(&t)
 		}
-		return m.check(&t, n)
+		switch seen[known]++; {
+		case seen[known] == 1:
+			return m.check(&t, n)
+		case id == "":
+			return errors.New("an earlier one returns the same amount of the same payment; if they are two returns, give this one an RtrId")
+		}
+		return fmt.Errorf("an earlier one has the same id, %q", id)
 	}, func(line int, err error) {
 		if found++; found <= mostMistakes {
 			mistakes = append(mistakes, fmt.Sprintf("line %d: %v", line, err))
@@ -81,18 +92,15 @@ func (m *Message) check(t *iso20022.Transaction, n *network.Network) error {
 	if t.Currency != n.Currency.Code() {
 		return fmt.Errorf("it is %w", n.Currency.Refuse(t.Currency))
 	}
-	if t.Return != nil {
-		if _, err := n.ParseID(t.Return.ClearingReference); err == nil {
-			return nil
-		} else if t.UETR == "" && t.ForPayee() == "" {
-			return errors.New("nothing names the payment that it returns; give that payment's id as OrgnlClrSysRef, or its OrgnlUETR or OrgnlEndToEndId")
-		}
-		t.Return.ClearingReference = ""
-		return nil
+	if _, err := n.ParseAccount(t.To); err != nil && t.To != "" {
+		return fmt.Errorf("its payment's payee: %w", err)
 	}
 	payer, err := n.ParseAccount(t.From)
-	if err != nil {
-		return fmt.Errorf("DbtrAcct: %w", err)
+	if err != nil && t.From != "" {
+		return fmt.Errorf("its payment's payer: %w", err)
+	}
+	if t.Return != nil {
+		return checkNaming(t, n)
 	}
 	if home := n.Name(payer.Home()); m.PayersHome == "" {
 		m.PayersHome = home
@@ -100,6 +108,28 @@ func (m *Message) check(t *iso20022.Transaction, n *network.Network) error {
 		return fmt.Errorf("its payer is at %s, and an earlier one is at %s; each outpost needs a message of its own", home, m.PayersHome)
 	}
 	return nil
+}
+
+// checkNaming finds what is wrong with the way in which a return names its payment.
+func checkNaming(t *iso20022.Transaction, n *network.Network) error {
+	if id := t.Return.ClearingReference; id != "" {
+		if _, err := n.ParseID(id); err != nil {
+			return fmt.Errorf("OrgnlClrSysRef: %w", err)
+		}
+	} else if t.UETR == "" && t.ForPayee() == "" {
+		return errors.New("nothing names the payment that it returns; give that payment's id as OrgnlClrSysRef, or its OrgnlUETR or OrgnlEndToEndId")
+	}
+	return nil
+}
+
+// termsOf tells the returns that have no id apart. No id has its first byte.
+func termsOf(t *iso20022.Transaction) string {
+	return fmt.Sprintf("\x00%d %d %q", t.Amount, t.Return.Paid, []string{t.Return.ClearingReference, t.UETR, t.EndToEndID, t.From, t.To, t.Remittance})
+}
+
+func homeOf(account string) string {
+	home, _, _ := strings.Cut(account, ":")
+	return home
 }
 
 // identity is what its sender knows a transaction by. A return may have none.
@@ -127,9 +157,13 @@ type Outpost struct {
 	// Explain gives the reason and the words of a failed call.
 	Explain        func(error) (reason, message string)
 	AllowDuplicate bool
+	// Status has its alarms.
+	Status *api.Status
 
-	// unseen is by account, for the message that is being settled.
-	unseen map[string]unseen
+	// made has the keys of the returns with no RtrId that the message has had so far.
+	made map[string]bool
+	// begun says that some of the message's payments have been answered, so that it needs a report.
+	begun bool
 }
 
 // earliestZone is how long before UTC a date begins somewhere.
@@ -140,8 +174,21 @@ func (o *Outpost) Check(m *Message) error {
 	if !m.Returns() && m.PayersHome != o.Name {
 		return fmt.Errorf("its payers' home is %s; send it there", m.PayersHome)
 	}
+	if i := slices.IndexFunc(m.Transactions, func(t iso20022.Transaction) bool { return t.Return != nil && t.To != "" && homeOf(t.To) != o.Name }); i >= 0 {
+		return fmt.Errorf("payment %d: it returns a credit of %s, and this is %s; each outpost needs a message of its own", i+1, m.Transactions[i].To, o.Name)
+	}
 	if i := slices.IndexFunc(m.Transactions, func(t iso20022.Transaction) bool { return t.Date.After(o.Now.Add(earliestZone)) }); i >= 0 {
 		return fmt.Errorf("payment %d: its settlement date, %s, is still ahead; send the message then", i+1, m.Transactions[i].Date.Format(time.DateOnly))
+	}
+	return CheckCurrency(o.Status, o.Name)
+}
+
+// CheckCurrency fails while an outpost knows of another that counts in a different currency. No file that names one can then be right for both.
+func CheckCurrency(s *api.Status, outpost string) error {
+	for _, o := range s.GetOutposts() {
+		if o.Name == outpost && slices.ContainsFunc(o.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(status.AlarmCurrency) }) {
+			return fmt.Errorf("it names a currency, and %s has heard that the outposts differ in theirs; send it again once an operator has ended the alarm %q", outpost, status.AlarmCurrency)
+		}
 	}
 	return nil
 }
@@ -151,11 +198,14 @@ func (o *Outpost) Settle(ctx context.Context, m *Message) (*iso20022.Report, err
 	report := &iso20022.Report{Of: m.Header, Created: o.Now}
 	settle, atOnce := o.pay, api.MaxBatch
 	if m.Returns() {
-		settle, atOnce, o.unseen = o.giveBack, 1, map[string]unseen{}
+		settle, atOnce, o.made = o.giveBack, 1, map[string]bool{}
 	}
 	for some := range slices.Chunk(m.Transactions, atOnce) {
 		answers, err := settle(ctx, some)
 		for i, a := range answers {
+			if a.Reason == api.ReasonPayerChanged {
+				a.Message = "its id and UETR came before with another DbtrAcct, so nothing was done; that copy may have been paid, so look it up before you use a new id"
+			}
 			report.Statuses = append(report.Statuses, iso20022.Status{Original: some[i].Original, Status: statusOf(a), Answer: a})
 		}
 		if err != nil {
@@ -169,10 +219,10 @@ func statusOf(a *api.Answer) string {
 	switch {
 	case a.Outcome == api.OutcomeAccepted:
 		return iso20022.Settled
-	case a.Reason == api.ReasonPossibleDuplicate, a.Reason == ReasonMatchInDoubt, api.PutOff(a.Reason):
-		return iso20022.Pending
+	case a.Outcome == api.OutcomeRefused, a.Reason == api.ReasonKeyReused, a.Reason == api.ReasonPayerChanged:
+		return iso20022.Rejected
 	}
-	return iso20022.Rejected
+	return iso20022.Pending
 }
 
 // A row has at most 1.7 KB of texts, so a full batch of the longest would be too large for a call.
@@ -184,16 +234,19 @@ func (o *Outpost) pay(ctx context.Context, some []iso20022.Transaction) (answers
 		for i, size := len(answers), 0; i < len(some) && size < largestBatchBytes; i++ {
 			t := &some[i]
 			p := &api.Payment{
-				Key: keyOf("pacs.008", identity(t)), From: t.From, To: t.To, AmountMinor: int64(t.Amount), PayeeName: t.PayeeName,
-				Uetr: t.UETR, EndToEndId: t.ForPayee(), Remittance: t.Text, AllowDuplicate: o.AllowDuplicate,
+				Key: keyOf(request.OrderKind, identity(t)), From: t.From, To: t.To, AmountMinor: int64(t.Amount), PayeeName: t.PayeeName,
+				Uetr: t.UETR, EndToEndId: t.ForPayee(), Remittance: t.Remittance, AllowDuplicate: o.AllowDuplicate,
 			}
 			batch.Payments, size = append(batch.Payments, p), size+p.SizeVT()
 		}
 		response, err := o.PayBatch(ctx, batch)
-		if err != nil {
+		if err == nil {
+			answers, o.begun = append(answers, response.Answers...), true
+		} else if reason, message := o.Explain(err); reason == api.ReasonForbidden && o.begun { // the token may pay none of this batch's rows
+			answers = append(answers, slices.Repeat([]*api.Answer{invalid(reason, "%s", message)}, len(batch.Payments))...)
+		} else {
 			return answers, err
 		}
-		answers = append(answers, response.Answers...)
 	}
 	return answers, nil
 }

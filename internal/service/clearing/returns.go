@@ -5,24 +5,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/iso20022"
 	"meridian.example/meridian/internal/ledger/request"
 )
 
 // The reasons that only a message's returns get.
 const (
-	// ReasonAmbiguous means that several payments have the references that a return gives.
+	// ReasonAmbiguous means that several payments fit all that a return says.
 	ReasonAmbiguous = "ambiguous"
-	// ReasonMatchInDoubt means that the references may name a payment that no search can find, since its details are awaited or lost.
+	// ReasonMatchInDoubt means that a return says too little to tell which payment it is of, with the details that are here.
 	ReasonMatchInDoubt = "match_in_doubt"
+	// ReasonNeedsReturnID means that only an RtrId can tell a return from an earlier one of its payment.
+	ReasonNeedsReturnID = "needs_return_id"
 )
-
-// advice ends the refusal of a return whose references name no one payment.
-const advice = "give the payment's id as OrgnlClrSysRef"
 
 // ownFaults are the errors of a call that concern one return, and not the rest of its message.
 var ownFaults = []string{
@@ -36,11 +33,7 @@ func invalid(reason, format string, args ...any) *api.Answer {
 
 // giveBack makes one return.
 func (o *Outpost) giveBack(ctx context.Context, one []iso20022.Transaction) ([]*api.Answer, error) {
-	settle := o.returnByReference
-	if one[0].Return.ClearingReference != "" {
-		settle = o.returnByID
-	}
-	answer, err := settle(ctx, &one[0])
+	answer, err := o.settleReturn(ctx, &one[0])
 	if err != nil {
 		reason, message := o.Explain(err)
 		if !slices.Contains(ownFaults, reason) {
@@ -51,49 +44,67 @@ func (o *Outpost) giveBack(ctx context.Context, one []iso20022.Transaction) ([]*
 	return []*api.Answer{answer}, nil
 }
 
-func (o *Outpost) returnByID(ctx context.Context, t *iso20022.Transaction) (*api.Answer, error) {
-	id := t.Return.ClearingReference
-	found, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
-	switch {
-	case o.ended(err): // the return may have outlasted the id
-	case err != nil:
-		return nil, err
-	case !fits(t, found.Entry):
-		return invalid(api.ReasonNotFound, "%s doesn't have the amount, the accounts or the references that the return gives", id), nil
-	case t.OwnID() == "" && isCredit(found.Entry, o.Name):
-		if replay, _, err := o.madeBefore(ctx, t, found.Entry); replay != nil || err != nil {
-			return replay, err
+// settleReturn looks a return's key up as soon as that and its account are known, since what a search or a check finds can change with time.
+func (o *Outpost) settleReturn(ctx context.Context, t *iso20022.Transaction) (answer *api.Answer, err error) {
+	id, hasID := t.Return.ClearingReference, t.OwnID() != ""
+	keyKnown := hasID && t.To != ""
+	if keyKnown {
+		if answer, err = o.firstAnswer(ctx, t, id, t.To, returnKey(t, id)); answer != nil || err != nil {
+			return answer, err
 		}
 	}
-	return o.send(ctx, t, id, returnKey(t, id))
+	if id == "" {
+		if id, answer, err = o.search(ctx, t); answer != nil || err != nil {
+			return answer, err
+		}
+	}
+	key := returnKey(t, id)
+	if !hasID && o.made[key] {
+		return invalid(ReasonNeedsReturnID, "an earlier return in this message has the same payment and amount; only if they are two returns, give this one an RtrId"), nil
+	}
+	answer, err = o.returnByID(ctx, t, id, keyKnown)
+	o.made[key] = answer.GetOutcome() == api.OutcomeAccepted
+	return answer, err
 }
 
-func (o *Outpost) returnByReference(ctx context.Context, t *iso20022.Transaction) (*api.Answer, error) {
-	found, blind, err := o.search(ctx, t)
+// returnByID makes the return of a payment. keyUnused says that its key has been looked up already.
+func (o *Outpost) returnByID(ctx context.Context, t *iso20022.Transaction, id string, keyUnused bool) (*api.Answer, error) {
+	found, err := o.payment(ctx, id)
 	if err != nil {
 		return nil, err
+	} else if found == nil { // the ledger can only replay this, or say that the id has ended
+		return o.send(ctx, t, id)
 	}
-	replay, keysLost, err := o.madeBefore(ctx, t, found...)
-	switch {
-	case replay != nil || err != nil:
-		return replay, err
-	case len(found) == 1:
-		return o.returnSole(ctx, t, found[0], blind)
-	case keysLost:
-		return invalid(ReasonMatchInDoubt, "%d payments have those references, and a restore has lost keys and references, so the return may have been made; %s", len(found), advice), nil
-	case len(found) > 1:
-		return invalid(ReasonAmbiguous, "%s and %s both have those references; %s", found[0].Id, found[1].Id, advice), nil
-	case len(blind.awaited) > 0:
-		return invalid(ReasonMatchInDoubt, "no payment has those references, but some have yet to arrive from %s; send it again then, or %s", strings.Join(blind.awaited, ", "), advice), nil
-	case len(blind.lost) > 0:
-		return invalid(ReasonMatchInDoubt, "no payment has those references, but some from %s may be lost; %s", strings.Join(blind.lost, ", "), advice), nil
+	paid := found.Entry
+	if paid.To == "" {
+		return invalid(request.NotRefundable.String(), "%s is no payment", id), nil
 	}
-	return invalid(api.ReasonNotFound, "no payment to this token's accounts has those references, amount and accounts"), nil
+	if !keyUnused {
+		if answer, err := o.firstAnswer(ctx, t, id, paid.To, returnKey(t, id)); answer != nil || err != nil {
+			return answer, err
+		}
+	}
+	if other := mismatch(t, paid); other != "" {
+		return invalid(api.ReasonNotFound, "%s doesn't have the %s that the return gives", id, other), nil
+	}
+	if paid.LacksDetails() && givesDetails(t) && !namesAccounts(t) {
+		return invalid(ReasonMatchInDoubt, "the references of %s are %s, so nothing shows that it is the right payment; give %s", id, paid.Details, bothAccounts), nil
+	}
+	if t.OwnID() == "" {
+		// Payments that are alike share a former key, so another return under it says nothing of this one.
+		if answer, err := o.firstAnswer(ctx, t, id, paid.To, formerKey(t, paid)); err != nil || answer != nil && answer.Reason != api.ReasonKeyReused {
+			return answer, err
+		}
+		if found.GetRefundedMinor() > 0 { // a restore may have lost its key, or changed the id in it
+			return invalid(ReasonNeedsReturnID, "some of %s has gone back already; look in the statement of %s, and only if this return is not there, give it an RtrId", id, paid.To), nil
+		}
+	}
+	return o.send(ctx, t, id)
 }
 
-func (o *Outpost) send(ctx context.Context, t *iso20022.Transaction, payment, key string) (*api.Answer, error) {
+func (o *Outpost) send(ctx context.Context, t *iso20022.Transaction, payment string) (*api.Answer, error) {
 	return o.ReturnPayment(ctx, &api.ReturnPaymentRequest{
-		Key: key, Id: payment, Reason: t.Return.Reason.String(), AmountMinor: new(int64(t.Amount)), Memo: t.Text, AllowDuplicate: o.AllowDuplicate,
+		Key: returnKey(t, payment), Id: payment, Reason: t.Return.Reason.String(), AmountMinor: new(int64(t.Amount)), Memo: t.Return.Memo, AllowDuplicate: o.AllowDuplicate,
 	})
 }
 
@@ -105,77 +116,65 @@ func returnKey(t *iso20022.Transaction, payment string) string {
 	return keyOf("pacs.004-of", fmt.Sprint(payment, " ", int64(t.Amount)))
 }
 
-// traitsOf stands for a payment that a search has found. Its id would not do, since the next search finds a new one if a restore remakes it.
-func traitsOf(e *api.Entry) string {
-	return fmt.Sprint(e.From, " ", e.AmountMinor, " ", e.Uetr, " ", e.EndToEndId)
+// formerKey is where the release of format 7 recorded a return with no RtrId, if a search had found its payment. It is only read.
+func formerKey(t *iso20022.Transaction, paid *api.Entry) string {
+	return returnKey(t, fmt.Sprint(paid.From, " ", paid.AmountMinor, " ", paid.Uetr, " ", paid.EndToEndId))
 }
 
-// ended reports whether a look-up failed since a restore has ended the id.
-func (o *Outpost) ended(err error) bool {
-	reason, _ := o.Explain(err)
-	return reason == api.ReasonLost || reason == api.ReasonRemade
-}
-
-// madeBefore gives the answer of a return that has been made of one of some payments. Sending it again would not
-// find that answer if the payment has a new id since, has got a twin, or was named in the other way.
-func (o *Outpost) madeBefore(ctx context.Context, t *iso20022.Transaction, payments ...*api.Entry) (_ *api.Answer, keysLost bool, _ error) {
-	asked := new(api.LookUpKeysRequest)
-	for _, e := range payments {
-		for _, name := range []string{e.Id, traitsOf(e)} {
-			asked.Keys = append(asked.Keys, &api.LookUpKeysRequest_Key{Payer: e.To, Key: returnKey(t, name)})
-		}
+// payment gives nil if a restore has ended the id.
+func (o *Outpost) payment(ctx context.Context, id string) (*api.GetPaymentResponse, error) {
+	found, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: id, Unreleased: true})
+	if reason, _ := o.Explain(err); reason == api.ReasonLost || reason == api.ReasonRemade {
+		return nil, nil
 	}
-	earlier, err := o.LookUpKeys(ctx, asked)
-	for i, result := range earlier.GetResults() {
-		back, paid := result.Entry, payments[i/2]
-		if back.GetReturnReason() != t.Return.Reason.String() || back.AmountMinor != int64(t.Amount) || back.To != paid.From {
-			continue
-		}
-		if back.RefundOf != paid.Id { // a return keeps the old id of a payment that another outpost has remade
-			if _, err := o.GetPayment(ctx, &api.GetPaymentRequest{Id: back.RefundOf}); err == nil {
-				continue
-			} else if !o.ended(err) {
-				return nil, false, err
+	return found, err
+}
+
+// firstAnswer gives what the ledger has recorded under an account's key, or nil. id is that of the return's payment, or "" if it is not known yet.
+func (o *Outpost) firstAnswer(ctx context.Context, t *iso20022.Transaction, id, account, key string) (*api.Answer, error) {
+	earlier, err := o.LookUpKeys(ctx, &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: account, Key: key}}})
+	if err != nil {
+		return nil, err
+	}
+	first := earlier.Results[0]
+	answer := &api.Answer{Outcome: first.Outcome, Id: first.Entry.GetId(), Reason: first.Reason, Replayed: true, FinalPosition: earlier.FinalPosition}
+	switch first.Outcome {
+	case "":
+		return nil, nil
+	case api.OutcomeRefused:
+		answer.Message = "it was refused when it first came"
+		return answer, nil
+	}
+	if same, err := o.repeats(ctx, t, id, first.Entry); same || err != nil {
+		return answer, err
+	}
+	answer = invalid(api.ReasonKeyReused, "its id was used with other fields, so nothing was done; that request was accepted as %s, and a new id would carry this one out as well", first.Entry.Id)
+	answer.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: first.Entry.Id}
+	return answer, nil
+}
+
+// repeats reports whether a return is the one that made an entry. Sending it again would not tell, if a restore has given its payment another id.
+func (o *Outpost) repeats(ctx context.Context, t *iso20022.Transaction, id string, back *api.Entry) (bool, error) {
+	if back.ReturnReason != t.Return.Reason.String() || back.AmountMinor != int64(t.Amount) {
+		return false, nil
+	}
+	returned, err := o.payment(ctx, back.RefundOf)
+	if err == nil && id != "" && id != back.RefundOf {
+		var named *api.GetPaymentResponse
+		if named, err = o.payment(ctx, id); named != nil { // it can be that payment only under a new id, which keeps the count of its returns
+			if returned != nil || named.GetRefundedMinor() < back.AmountMinor {
+				return false, nil
 			}
+			returned = named
 		}
-		return &api.Answer{Outcome: api.OutcomeAccepted, Id: back.Id, Replayed: true, FinalPosition: earlier.FinalPosition}, false, nil
 	}
-	return nil, earlier.GetKeysLostUntil() != nil, err
-}
-
-// mostFound keeps the keys of a search's results within one look-up.
-const mostFound = 200
-
-// search lists the credits that a return may be of, and the outposts from which it may be of others.
-func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (found []*api.Entry, blind blindSpots, _ error) {
-	search := &api.FindReferenceRequest{AllAccounts: true, Text: cmp.Or(t.UETR, t.ForPayee())}
-	for more := true; more && len(found) < mostFound; more = search.Page != "" {
-		page, err := o.FindReference(ctx, search)
-		if err != nil {
-			return nil, blind, err
-		}
-		for _, e := range page.Entries {
-			if isCredit(e, o.Name) && fits(t, e) && len(found) < mostFound {
-				found = append(found, e)
-			}
-		}
-		if search.Page == "" {
-			blind = blindSpots{page.DetailsAwaited, page.DetailsLost, slices.Contains(page.DetailsLost, o.Name)}.from(t.From)
-		}
-		search.Page = page.NextPage
+	if err != nil {
+		return false, err
 	}
-	return found, blind, nil
-}
-
-// isCredit reports whether an entry is a payment that can be returned at an outpost.
-func isCredit(e *api.Entry, outpost string) bool {
-	return e.Kind == entry.Payment.String() && e.RefundOf == "" && strings.HasPrefix(e.To, outpost+":")
-}
-
-// fits reports whether an entry agrees with all that a return says of it, as far as the entry's details are here.
-func fits(t *iso20022.Transaction, e *api.Entry) bool {
-	same := func(given, actual string) bool {
-		return given == "" || actual == "" || strings.EqualFold(given, actual)
+	paid := returned.GetEntry()
+	if paid == nil {
+		paid = &api.Entry{AmountMinor: int64(t.Return.Paid), Details: cmp.Or(back.Details, api.DetailsLost), Uetr: back.Uetr, EndToEndId: back.EndToEndId, Remittance: t.Remittance}
+		paid.From, paid.To = back.To, back.From
 	}
-	return (t.Return.Paid == 0 || int64(t.Return.Paid) == e.AmountMinor) && same(t.From, e.From) && same(t.To, e.To) && same(t.UETR, e.Uetr) && same(t.ForPayee(), e.EndToEndId)
+	return paid.From == back.To && paid.To == back.From && mismatch(t, paid) == "", nil
 }

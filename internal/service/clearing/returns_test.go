@@ -9,212 +9,269 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/iso20022"
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // credited is an outpost that has some credits, and keeps their returns under their keys as the ledger does.
 type credited struct {
 	Calls
-	credits       []*api.Entry
-	awaited, lost []string
-	// unseen are in the payee's statement, which has no end if endless, and in no search.
-	unseen  []*api.Entry
-	endless bool
-	// arriving get their details just before the first statement.
-	arriving []*api.Entry
+	credits []*api.Entry
+	// blind is what a search says if it can't list the credits that lack their details.
+	blind    []string
 	returns  map[string]*api.Entry
-	named    map[string]string
+	refusals map[string]string
+	// returned is by credit, whatever its id.
+	returned map[*api.Entry]int64
 }
 
+const uetr = "0b3d5f0e-6f43-4c1e-9d57-2a7c8e41b9a6"
+
+// newCredited has credits that the example fits.
 func newCredited(ids ...string) *credited {
-	c := &credited{returns: map[string]*api.Entry{}, named: map[string]string{}}
+	c := &credited{returns: map[string]*api.Entry{}, refusals: map[string]string{}, returned: map[*api.Entry]int64{}}
 	for _, id := range ids {
-		c.credits = append(c.credits, &api.Entry{
-			Id: id, Kind: "payment", From: "mars:1", To: "mars:2", AmountMinor: 90_00, EndToEndId: "inv-2001", Uetr: "0b3d5f0e-6f43-4c1e-9d57-2a7c8e41b9a6",
-		})
+		c.add(id)
 	}
 	return c
 }
 
-func (c *credited) FindReference(context.Context, *api.FindReferenceRequest) (*api.FoundReferences, error) {
-	return &api.FoundReferences{Entries: c.credits, DetailsAwaited: c.awaited, DetailsLost: c.lost}, nil
+func (c *credited) add(id string) *api.Entry {
+	e := &api.Entry{Id: id, Kind: "payment", From: "mars:1", To: "mars:2", AmountMinor: 90_00, Details: api.DetailsPresent, EndToEndId: "inv-2001", Uetr: uetr}
+	c.credits = append(c.credits, e)
+	return e
 }
 
-func (c *credited) GetStatement(_ context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
-	if c.credits, c.arriving = append(c.credits, c.arriving...), nil; c.endless {
-		return &api.Statement{Entries: slices.Repeat(c.credits[:1], int(in.Limit)), NextPage: "more"}, nil
-	} else if in.Page == "" {
-		return &api.Statement{Entries: c.credits, NextPage: "last"}, nil
+func hide(e *api.Entry, state string) { e.Details, e.EndToEndId, e.Uetr = state, "", "" }
+
+// FindReference leaves the matching to its caller, and gives each credit a page.
+func (c *credited) FindReference(_ context.Context, in *api.FindReferenceRequest) (*api.FoundReferences, error) {
+	out, i := &api.FoundReferences{DetailsLost: c.blind}, len(in.Page)
+	if i < len(c.credits) {
+		out.Entries, out.NextPage = c.credits[i:i+1], in.Page+"."
 	}
-	return &api.Statement{Entries: c.unseen}, nil
+	return out, nil
 }
 
 func (c *credited) GetPayment(_ context.Context, in *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
 	if i := slices.IndexFunc(c.credits, func(e *api.Entry) bool { return e.Id == in.Id }); i >= 0 {
-		return &api.GetPaymentResponse{Entry: c.credits[i]}, nil
+		return &api.GetPaymentResponse{Entry: c.credits[i], RefundedMinor: new(c.returned[c.credits[i]])}, nil
 	}
 	return nil, errors.New(api.ReasonRemade)
 }
 
 func (c *credited) LookUpKeys(_ context.Context, in *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
-	out := new(api.LookUpKeysResponse)
-	for _, k := range in.Keys {
-		out.Results = append(out.Results, &api.LookUpKeysResponse_Result{Entry: c.returns[k.Key]})
+	k, result := in.Keys[0], new(api.LookUpKeysResponse_Result)
+	if back := c.returns[k.Key]; back.GetFrom() == k.Payer {
+		result.Outcome, result.Entry = api.OutcomeAccepted, back
+	} else if result.Reason = c.refusals[k.Key]; result.Reason != "" {
+		result.Outcome = api.OutcomeRefused
 	}
-	return out, nil
+	return &api.LookUpKeysResponse{Results: []*api.LookUpKeysResponse_Result{result}}, nil
 }
 
-func (c *credited) ReturnPayment(_ context.Context, in *api.ReturnPaymentRequest) (*api.Answer, error) {
-	if c.returns[in.Key] == nil {
-		c.named[in.Key] = in.Id
-		c.returns[in.Key] = &api.Entry{Id: fmt.Sprint("mars-10", len(c.returns)), To: "mars:1", AmountMinor: in.GetAmountMinor(), RefundOf: in.Id, ReturnReason: in.Reason}
-	} else if c.named[in.Key] != in.Id {
+func (c *credited) ReturnPayment(ctx context.Context, in *api.ReturnPaymentRequest) (*api.Answer, error) {
+	if back := c.returns[in.Key]; back == nil {
+		found, err := c.GetPayment(ctx, &api.GetPaymentRequest{Id: in.Id})
+		if err != nil {
+			return nil, err
+		}
+		paid := found.Entry
+		c.returned[paid] += in.GetAmountMinor()
+		c.returns[in.Key] = &api.Entry{Id: fmt.Sprint("mars-10", len(c.returns)), From: paid.To, To: paid.From, AmountMinor: in.GetAmountMinor(), RefundOf: in.Id, ReturnReason: in.Reason}
+	} else if back.RefundOf != in.Id || back.ReturnReason != in.Reason {
 		return nil, errors.New(api.ReasonKeyReused)
 	}
 	return &api.Answer{Outcome: api.OutcomeAccepted, Id: c.returns[in.Key].Id}, nil
 }
 
-// want sends the example with some edits, and compares the status with the return's id or the reason.
-func (c *credited) want(t *testing.T, want string, edits ...string) {
+func explain(err error) (reason, message string) { return fmt.Sprint(err), "" }
+
+// send sends the example with some edits, and gives each status with the return's id or the reason.
+func (c *credited) send(t *testing.T, edits ...[]string) string {
 	t.Helper()
-	m, err := example(t, "pacs004.xml", edits...)
+	m, err := example(t, "pacs004.xml", slices.Concat(edits...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := (&Outpost{Calls: c, Name: "mars", Explain: func(err error) (string, string) { return fmt.Sprint(err), "" }}).Settle(t.Context(), m)
+	report, err := (&Outpost{Calls: c, Name: "mars", Explain: explain}).Settle(t.Context(), m)
 	if err != nil {
 		t.Fatal(err)
-	} else if s := report.Statuses[0]; s.Status+" "+s.Answer.Id+s.Answer.Reason != want {
-		t.Errorf("with the edits %q it got %s, %v, and want %s", edits, s.Status, s.Answer, want)
+	}
+	var got []string
+	for _, s := range report.Statuses {
+		got = append(got, s.Status+" "+s.Answer.Id+s.Answer.Reason)
+	}
+	return strings.Join(got, ", ")
+}
+
+func (c *credited) want(t *testing.T, want string, edits ...[]string) {
+	t.Helper()
+	if got := c.send(t, edits...); got != want {
+		t.Errorf("with the edits %q it got %s, and want %s", edits, got, want)
 	}
 }
 
-var withoutID = []string{"<RtrId>rt-1</RtrId>", ""}
+const made, doubted, notFound, needsID, reused = "ACSC mars-100", "PDNG match_in_doubt", "PDNG not_found", "PDNG needs_return_id", "RJCT key_reused"
+
+var (
+	withoutID       = []string{"<RtrId>rt-1</RtrId>", ""}
+	withoutAccounts = []string{"OrgnlTxRef>", "SplmtryData>"}
+	otherReason     = []string{"AC06", "AC04"}
+)
 
 func naming(id string) []string {
 	return []string{"</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + id + "</OrgnlClrSysRef>"}
 }
 
+func adding(elements string) []string { return []string{"<RtrRsnInf>", elements + "<RtrRsnInf>"} }
+
+func account(side, id string) string {
+	return "<" + side + "><Id><Othr><Id>" + id + "</Id></Othr></Id></" + side + ">"
+}
+
+// twice repeats the example's return with no RtrId. Each of the two has some text in place of </OrgnlUETR>.
+func twice(first, second string) []string {
+	return []string{">1<", ">2<", "</OrgnlUETR>", first, "</TxInf>", `</TxInf><TxInf><OrgnlEndToEndId>inv-2001</OrgnlEndToEndId><OrgnlUETR>` + uetr + second +
+		`<RtrdIntrBkSttlmAmt Ccy="EUR">45.00</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>AC06</Cd></Rsn></RtrRsnInf>` +
+		"<OrgnlTxRef>" + account("DbtrAcct", "mars:1") + account("CdtrAcct", "mars:2") + "</OrgnlTxRef></TxInf>"}
+}
+
 func TestAReturnIsMadeOnceThoughItsPaymentIsRemade(t *testing.T) {
-	for _, edits := range [][]string{nil, withoutID} {
-		for _, returnRemade := range []bool{false, true} {
-			c := newCredited("mars-7")
-			c.want(t, "ACSC mars-100", edits...)
-			c.credits[0].Id = "mars-7.7f3a9c01d2e4"
-			for _, back := range c.returns {
-				if returnRemade {
-					back.RefundOf = c.credits[0].Id
+	const remade = "mars-7.7f3a9c01d2e4"
+	for _, returnRemade := range []bool{false, true} {
+		for _, first := range [][]string{nil, naming("mars-7")} {
+			with, without := newCredited("mars-7"), newCredited("mars-7")
+			with.want(t, made, first)
+			without.want(t, made, first, withoutID)
+			for _, c := range []*credited{with, without} {
+				c.credits[0].Id = remade
+				for _, back := range c.returns {
+					if returnRemade {
+						back.RefundOf = remade
+					}
 				}
 			}
-			c.want(t, "ACSC mars-100", edits...)
+			for _, again := range [][]string{nil, naming(remade)} {
+				with.want(t, made, again)
+				without.want(t, needsID, again, withoutID)
+			}
+			with.want(t, made, naming("mars-7"))
 		}
 	}
 }
 
-func TestAReturnWithNoIDIsMadeOnceForEachPayment(t *testing.T) {
-	byID := slices.Concat(withoutID, naming("mars-7"))
-	for _, ways := range [][2][]string{{withoutID, byID}, {byID, withoutID}} {
-		c := newCredited("mars-7")
-		c.want(t, "ACSC mars-100", ways[0]...)
-		c.want(t, "ACSC mars-100", ways[1]...)
-		c.credits = newCredited("mars-8", "mars-7").credits
-		c.want(t, "ACSC mars-100", withoutID...)
-		c.want(t, "ACSC mars-101", slices.Concat(withoutID, naming("mars-8"))...)
+func TestKnownIssueARejectedReturnWithNoIDIsMadeOnceItsPaymentIsRemade(t *testing.T) {
+	c := newCredited("mars-7")
+	c.refusals["pacs.004-of mars-7 4500"] = api.ReasonFrozen
+	c.want(t, "RJCT frozen", withoutID)
+	c.credits[0].Id = "mars-7.7f3a9c01d2e4"
+	got := c.send(t, withoutID)
+	knowntest.ExpectFailure(t, got == "RJCT frozen", "a copy of the rejected return got %s", got)
+}
+
+// The release of format 7 gave a return by reference this key, if it had no RtrId.
+func TestAReturnOfTheLastReleaseKeepsItsAnswer(t *testing.T) {
+	const key = "pacs.004-of#2f15c18d83becf7f79d1e79c7f442a70c05d20e367611e92"
+	c := newCredited("mars-7")
+	if _, err := c.ReturnPayment(t.Context(), &api.ReturnPaymentRequest{Key: key, Id: "mars-7", Reason: "AC06", AmountMinor: new(int64(45_00))}); err != nil {
+		t.Fatal(err)
 	}
+	c.want(t, made, withoutID)
+	c.want(t, made, withoutID, naming("mars-7"))
+	c.want(t, needsID, withoutID, otherReason)
+	c.add("mars-8")
+	c.want(t, "ACSC mars-101", withoutID, naming("mars-8"))
+
+	c = newCredited("mars-7")
+	c.refusals[key] = api.ReasonFrozen
+	c.want(t, "RJCT frozen", withoutID)
 }
 
-func TestAReturnIsNotSettledByAnothersUnderItsID(t *testing.T) {
-	c := newCredited("mars-7", "mars-8", "mars-9")
-	c.want(t, "ACSC mars-100", naming("mars-7")...)
-	c.want(t, "RJCT key_reused", naming("mars-8")...)
+func TestAReturnWithNoIDIsMadeOnceForEachPayment(t *testing.T) {
+	for _, ways := range [][2][]string{{nil, naming("mars-7")}, {naming("mars-7"), nil}} {
+		c := newCredited("mars-7")
+		c.want(t, made, withoutID, ways[0])
+		c.want(t, made, withoutID, ways[1])
+		c.want(t, reused, withoutID, ways[1], otherReason)
+		c.want(t, needsID, withoutID, ways[1], []string{"45.00", "5.00"})
+		c.add("mars-8")
+		c.want(t, "PDNG ambiguous", withoutID)
+		c.want(t, "ACSC mars-101", withoutID, naming("mars-8"))
+	}
+	newCredited("mars-7").want(t, made+", "+needsID, withoutID, twice(naming("mars-7")[1], "</OrgnlUETR>"))
 }
 
-func TestAReturnWaitsForReferencesThatAreOnTheirWay(t *testing.T) {
-	c := newCredited()
-	c.want(t, "RJCT not_found")
-	c.awaited = []string{"earth"}
-	c.want(t, "PDNG match_in_doubt")
-	c.awaited, c.lost = nil, c.awaited
-	c.want(t, "PDNG match_in_doubt")
+func TestAReturnKeepsItsAnswerWhateverASearchWouldFind(t *testing.T) {
+	c := newCredited("mars-7")
+	c.want(t, made)
+	for i := range 300 {
+		c.add(fmt.Sprint("mars-2", i))
+	}
+	c.want(t, made)
+	c.want(t, reused, naming("mars-20"))
+	c.want(t, reused, naming("mars-20"), withoutAccounts)
+	c.want(t, reused, []string{"inv-2001", "inv-2002"})
+	c.want(t, doubted, withoutAccounts)
+	hide(c.credits[0], api.DetailsLost)
+	c.want(t, made)
+}
+
+func TestAllThatAReturnSaysMustMatch(t *testing.T) {
+	within := func(elements string) []string { return []string{"</OrgnlTxRef>", elements + "</OrgnlTxRef>"} }
+	chain := func(from, to string) []string {
+		return slices.Concat(withoutAccounts, adding("<RtrChain>"+account("DbtrAcct", from)+account("CdtrAcct", to)+"</RtrChain>"))
+	}
+	amount := func(name, sum string) string { return fmt.Sprintf(`<%s Ccy="EUR">%s</%[1]s>`, name, sum) }
+	text := func(text string) []string { return within("<RmtInf><Ustrd>" + text + "</Ustrd></RmtInf>") }
+	for _, edits := range [][2][]string{
+		{chain("mars:2", "mars:1"), chain("mars:4", "mars:3")},
+		{nil, {"mars:1", "mars:3"}},
+		{{"inv-2001", "INV-2001"}, {"inv-2001", "inv-2002"}},
+		{{"0b3d", "0B3D"}, {"0b3d", "1b3d"}},
+		{adding(amount("OrgnlIntrBkSttlmAmt", "90")), adding(amount("OrgnlIntrBkSttlmAmt", "91"))},
+		{within(amount("IntrBkSttlmAmt", "90")), within(amount("IntrBkSttlmAmt", "91"))},
+		{within("<Amt>" + amount("InstdAmt", "90") + "</Amt>"), within("<Amt>" + amount("InstdAmt", "91") + "</Amt>")},
+		{text("Rent, January"), text("Rent, February")},
+		{text("Rent, January</Ustrd><Ustrd>Flat 4"), text("Rent")},
+	} {
+		for _, way := range [][]string{nil, naming("mars-7")} {
+			c := newCredited("mars-7")
+			c.credits[0].EndToEndId, c.credits[0].Remittance, c.credits[0].Memo = "inv-2001  ", "Rent, January", "Flat 4"
+			c.want(t, notFound, way, edits[1])
+			c.want(t, made, way, edits[0])
+		}
+	}
+	c := newCredited("mars-7")
+	hide(c.credits[0], "")
+	c.want(t, notFound, naming("mars-7"))
+	hide(c.credits[0], api.DetailsPending)
+	c.want(t, doubted, naming("mars-7"), withoutAccounts)
+	c.want(t, made, naming("mars-7"))
+}
+
+// Another payer's credit with the same reference may be on a link, where no search can see it.
+func TestAReferenceNeedsBothAccounts(t *testing.T) {
+	for _, reference := range [][]string{{"OrgnlUETR", "OrgnlTxId"}, {"inv-2001", "NOTPROVIDED"}} {
+		c := newCredited("mars-7")
+		for _, left := range [][]string{withoutAccounts, {"DbtrAcct", "Dbtr"}, {"CdtrAcct", "Cdtr"}} {
+			c.want(t, doubted, reference, left)
+		}
+		c.want(t, made, reference)
+	}
 }
 
 func TestAReturnIsNotMadeOfACreditThatMayHaveAnUnseenTwin(t *testing.T) {
-	account := func(side, id string) string {
-		return "<" + side + "><Id><Othr><Id>" + id + "</Id></Othr></Id></" + side + ">"
+	for _, state := range []string{api.DetailsPending, api.DetailsLost} {
+		c := newCredited("mars-7")
+		twin := c.add("mars-8")
+		hide(twin, state)
+		c.want(t, doubted)
+		twin.AmountMinor++
+		c.want(t, made, adding(`<OrgnlIntrBkSttlmAmt Ccy="EUR">90</OrgnlIntrBkSttlmAmt>`))
 	}
-	giving := func(accounts string) []string {
-		return []string{"</TxInf>", "<OrgnlTxRef>" + accounts + "</OrgnlTxRef></TxInf>"}
-	}
-	payee, payer := account("CdtrAcct", "mars:2"), account("DbtrAcct", "mars:1")
-	twin := func(details string) []*api.Entry {
-		return []*api.Entry{{Id: "earth-3", Kind: "payment", From: "earth:1", To: "mars:2", AmountMinor: 90_00, Details: details}}
-	}
-	const made, doubted = "ACSC mars-100", "PDNG match_in_doubt"
-	earth := []string{"earth"}
-	for name, c := range map[string]struct {
-		credited
-		edits []string
-		want  string
-	}{
-		"a twin's details are lost":         {credited{lost: earth, unseen: twin(api.DetailsLost)}, giving(payee), doubted},
-		"they are on their way":             {credited{awaited: earth, unseen: twin(api.DetailsPending)}, nil, doubted},
-		"it may have paid another account":  {credited{lost: earth}, nil, doubted},
-		"the payee has too many entries":    {credited{lost: earth, endless: true}, giving(payee), doubted},
-		"the payee has no such credit":      {credited{lost: earth, unseen: twin("")}, giving(payee), made},
-		"others' details are on their way":  {credited{awaited: earth}, nil, made},
-		"the payer's outpost has lost none": {credited{lost: earth, unseen: twin(api.DetailsLost)}, giving(payer), made},
-		"the return names another payer":    {credited{lost: []string{"earth", "mars"}, unseen: twin(api.DetailsLost)}, giving(payer + payee), made},
-		"the return gives the payment's id": {credited{lost: earth, unseen: twin(api.DetailsLost)}, naming("mars-7"), made},
-	} {
-		t.Run(name, func(t *testing.T) {
-			outpost := newCredited("mars-7")
-			outpost.awaited, outpost.lost, outpost.unseen, outpost.endless = c.awaited, c.lost, c.unseen, c.endless
-			outpost.want(t, c.want, c.edits...)
-		})
-	}
-}
-
-// The bank may have read the details of another payee's credit, which the restore of its own outpost has made pending again.
-func TestAReturnNeedsItsPayeeWhileARestoredOutpostAwaitsDetails(t *testing.T) {
-	giving := func(accounts string) []string {
-		return []string{"</TxInf>", "<OrgnlTxRef><DbtrAcct><Id><Othr><Id>earth:1</Id></Othr></Id></DbtrAcct>" + accounts + "</OrgnlTxRef></TxInf>"}
-	}
-	restored := func(awaited ...string) *credited {
-		c := newCredited("earth-3")
-		c.credits[0].From, c.awaited, c.lost = "earth:1", awaited, []string{"mars"}
-		return c
-	}
-	restored("earth").want(t, "PDNG match_in_doubt", giving("")...)
-	restored("earth").want(t, "ACSC mars-100", giving("<CdtrAcct><Id><Othr><Id>mars:2</Id></Othr></Id></CdtrAcct>")...)
-	restored().want(t, "ACSC mars-100", giving("")...)
-}
-
-func TestAReturnSeesATwinWhoseDetailsArriveMeanwhile(t *testing.T) {
 	c := newCredited("mars-7")
-	c.awaited, c.arriving = []string{"earth"}, newCredited("earth-3").credits
-	c.want(t, "RJCT ambiguous")
-}
-
-// failing pays one batch, and refuses the next.
-type failing struct {
-	Calls
-	paid int
-}
-
-func (f *failing) PayBatch(_ context.Context, batch *api.PayBatchRequest) (*api.PayBatchResponse, error) {
-	if f.paid > 0 {
-		return nil, errors.New(api.ReasonForbidden)
-	}
-	f.paid = len(batch.Payments)
-	return &api.PayBatchResponse{Answers: slices.Repeat([]*api.Answer{{Outcome: api.OutcomeAccepted}}, f.paid)}, nil
-}
-
-// Callers take an error with an empty report to mean that nothing was paid.
-func TestAFailedMessageReportsWhatItHasPaid(t *testing.T) {
-	long := iso20022.Transaction{Text: strings.Repeat("𝄞", 140), PayeeName: strings.Repeat("𝄞", 140)}
-	outpost := new(failing)
-	report, err := (&Outpost{Calls: outpost}).Settle(t.Context(), &Message{Transactions: slices.Repeat([]iso20022.Transaction{long}, api.MaxBatch)})
-	if err == nil || len(report.Statuses) != outpost.paid {
-		t.Errorf("%d were paid, and it reports %d with the error %v", outpost.paid, len(report.Statuses), err)
-	}
+	c.blind = []string{"mars"}
+	c.want(t, doubted)
+	c.blind = []string{"earth"}
+	c.want(t, made)
 }

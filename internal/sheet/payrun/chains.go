@@ -143,7 +143,7 @@ func (r *Run) walk(ctx context.Context, rows []*Row, visit func(row *Row, attemp
 func (r *Row) noteCancellation(answer *api.LookUpKeysResponse_Result) bool {
 	switch {
 	case answer.Reason == api.OutcomeCancelled:
-		r.settle(Refused, "", api.OutcomeCancelled, "its key was cancelled, so no run pays it; delete the row, and pay it under a new reference only if it is owed after all")
+		r.refuse(api.OutcomeCancelled, "its key was cancelled, so no run pays it; delete the row, and pay it under a new reference only if it is owed after all")
 	case answer.InDoubt && answer.Fingerprint == 0:
 		r.settle(Refused, "", ReasonInDoubt, "its key was cancelled, but it may have been paid before a restore; look in the payer's statement, and delete the row")
 	default:

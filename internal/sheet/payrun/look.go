@@ -82,7 +82,7 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 			unpaid = append(unpaid, row)
 		default:
 			row.backToRefusal()
-			row.settle(Refused, "", row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
+			row.refuse(row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
 		}
 	}
 	if len(unpaid) > 0 && r.lostKeys(unpaid[0].From.Home()) {
@@ -109,7 +109,7 @@ func (r *Run) passKey(row *Row, attempt uint32, answer *api.LookUpKeysResponse_R
 		row.attempt = attempt
 	case row.hasSender() && attempt == row.OriginalAttempt:
 		row.attempt = attempt
-		row.settle(Refused, "", refusalReason(answer), "its key has a refusal, which its sender may have acted on; delete the row, and leave it to the sender")
+		row.refuse(refusalReason(answer), "its key has a refusal, which its sender may have acted on; delete the row, and leave it to the sender")
 	case row.hasSender() && marks(answer.Fingerprint, row.From, movedMemo):
 		row.attempt = row.OriginalAttempt
 		row.settle(Refused, "", api.ReasonPayerChanged, "its own run has given it another payer; delete the row, and leave it to that run")

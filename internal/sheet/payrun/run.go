@@ -90,12 +90,23 @@ type Row struct {
 	cancelled   uint32 // how many keys have been cancelled since its last refusal
 	edited      bool   // since that refusal
 	allowed     bool   // to repeat a payment
+	recorded    bool   // the ledger has recorded its refusal
 	outstanding bool   // this command has sent it, and has no refusal that the ledger recorded
 }
 
 func (r *Row) settle(status Status, id, reason, message string) {
-	r.Status, r.ID, r.Reason, r.Message = status, id, reason, message
+	r.Status, r.ID, r.Reason, r.Message, r.recorded = status, id, reason, message, false
 }
+
+// refuse settles a row with a refusal that the ledger has recorded for it.
+func (r *Row) refuse(reason, message string) {
+	r.settle(Refused, "", reason, message)
+	r.recorded = reason != ReasonInDoubt
+}
+
+// Rejected reports whether the ledger has recorded a refusal of the row, or another payment under its reference.
+// Any other refused row may have been paid, or may be by the next run of the same sheet.
+func (r *Row) Rejected() bool { return r.Status == Refused && (r.recorded || r.ID != "") }
 
 // Conflicts reports whether the row's reference has been used in its run for another payment, or may have been.
 func (r *Row) Conflicts() bool {

@@ -142,6 +142,8 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 	case a.Replayed || a.Reason == api.ReasonKeyReused:
 		row.settle(Unsettled, "", a.Reason, a.Message)
 		return false
+	case a.Outcome == api.OutcomeRefused && !s.atomic, a.Reason == api.ReasonPayerChanged: // an atomic batch's refusal leaves its rows' keys unused
+		row.refuse(a.Reason, a.Message)
 	default:
 		row.settle(Refused, "", a.Reason, a.Message)
 	}
