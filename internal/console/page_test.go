@@ -186,7 +186,7 @@ func (p *page) submit(form string, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		p.eval(`document.querySelector(%q).elements[%q].value = %q`, form, fields[i], fields[i+1])
 	}
-	p.click(form + " button")
+	p.click(form + " button:first-of-type:not([inert])") // a dialog's button waits until it can have been read
 }
 
 func (p *page) fault(action, outpost string) {

@@ -116,8 +116,15 @@ async function question(session, attempt, entries) {
 // check gives the key that a payment would be sent with, and the like payments that it may repeat, if any is not among others.
 /** @param {import("./session.js").Session} session @param {Attempt} attempt */
 export async function check(session, { payment, others }, spent = 0) {
-  const { key, last } = await nextKey(session, payment, spent), matches = await matchesOf(session, payment, last);
-  return { key, matches: anyNew(matches, others) ? matches : undefined };
+  const { key, last } = await nextKey(session, payment, spent);
+  return { key, matches: await unaskedMatches(session, { payment, others }, last) };
+}
+
+// unaskedMatches gives the like payments that this one may repeat, if any is not among others.
+/** @param {import("./session.js").Session} session @param {Attempt} attempt */
+export async function unaskedMatches(session, { payment, others }, known = undefined) {
+  const matches = await matchesOf(session, payment, known);
+  return anyNew(matches, others) ? matches : undefined;
 }
 
 // review finds out what became of an attempt in doubt, and sends nothing. It gives undefined if

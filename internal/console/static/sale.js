@@ -1,7 +1,7 @@
 // What a holder can do about one entry: capture or release a hold, refund a payment, or pay or decline a request.
 // Each is asked in a dialog, since new entries move the statement's rows while one types.
 
-import { anyway, send } from "./attempt.js";
+import { anyway, send, unaskedMatches } from "./attempt.js";
 import { html, note, show } from "./dom.js";
 import { forPayee, isClosed } from "./entry.js";
 import { explain } from "./problems.js";
@@ -13,7 +13,7 @@ import { amount, homeOf, parseAmount, plainAmount } from "./words.js";
  * @typedef {{session: import("./session.js").Session, reminders: import("./pay.js").PayForm, changed: () => void}} Desk
  */
 
-// end gives a verdict like those of attempt.js. A hold or a request ends once, so no question is needed.
+// end gives a verdict like those of attempt.js. A hold or a request ends once, however often it is sent.
 // Every page works out the same keys, and passes over those that were refused before.
 async function end(session, method, { id, kind, outpost, from, to }, payment) {
   const { amount_minor } = payment, isHold = kind === "hold";
@@ -28,6 +28,37 @@ async function end(session, method, { id, kind, outpost, from, to }, payment) {
   } catch (failure) {
     return { payment, stage: "doubt", why: explain(failure) };
   }
+}
+
+// payRequest first asks about like payments, since the bill may have been paid with the form, or through another request.
+async function payRequest(session, request, { stage = undefined, others }) {
+  if (stage !== "doubt") {
+    const payment = { from: request.to, to: request.from, amount_minor: request.requested_minor, memo: "", payee_name: "" };
+    try {
+      const matches = await unaskedMatches(session, { payment, others });
+      if (matches) return { payment, others, stage: "duplicate", matches };
+    } catch (failure) {
+      return { stage: "unsent", why: explain(failure) };
+    }
+  }
+  return end(session, "PayRequest", request, {});
+}
+
+// A dialog's button can appear under the finger that opened it. It takes no tap until there has been none for this long.
+const READING_MS = 1000;
+
+function awaitReading(dialog, button) {
+  let timer;
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => {
+      button.inert = false;
+      dialog.removeEventListener("pointerdown", wait);
+    }, READING_MS);
+  };
+  button.inert = true;
+  dialog.addEventListener("pointerdown", wait);
+  wait();
 }
 
 const CAPTURE = { method: "CaptureHold", verb: "Capture", past: "Captured" };
@@ -60,8 +91,8 @@ function ask({ session, reminders, changed }, action, entry, most) {
         return note("warn", "It is not known to be done.", `${why} Press ${verb} again, now or later: that can't do it twice.`);
       case "duplicate":
         return [
-          note("warn", "You may have refunded this already.", counted(matches, payment)), listed(session, matches),
-          confirmation("refund-again", () => payment, "Refund it as well", () => attempt(anyway(state))),
+          note("warn", `You may have ${past.toLowerCase()} this already.`, counted(matches, payment)), listed(session, matches),
+          confirmation("refund-again", () => payment, `${verb} it as well`, () => attempt(anyway(state))),
         ];
       default:
         return note("bad", "This attempt moved no money.", why);
@@ -86,7 +117,7 @@ function ask({ session, reminders, changed }, action, entry, most) {
   };
   const attempt = async (next) => {
     enter({ stage: "sending" });
-    enter(await (action === REFUND ? refund(next) : end(session, method, entry, next.payment)));
+    enter(await (action === REFUND ? refund(next) : action === PAY ? payRequest(session, entry, next) : end(session, method, entry, next.payment)));
     changed();
   };
   const submit = (event) => {
@@ -98,13 +129,14 @@ function ask({ session, reminders, changed }, action, entry, most) {
     }
   };
   const dialog = html("dialog", { class: "card sale", "aria-label": verb, close: () => dialog.remove() },
-    html("h2", {}, `${verb} ${id}`),
+    html("h2", { tabindex: "-1", autofocus: "" }, `${verb} ${id}`), // so that a second Enter confirms nothing
     entry.kind === "request" && html("p", {}, `${entry.from} asks you for ${amount(entry.requested_minor)}.`, forPayee(entry).map((line) => html("div", {}, line))),
     html("form", { class: "row", autocomplete: "off", submit },
       input && html("label", {}, `Amount, up to ${amount(most)} `, input), go,
       html("button", { type: "button", class: "close", click: () => dialog.close() }, "Close")),
     status);
   document.getElementById("page").append(dialog);
+  awaitReading(dialog, go);
   dialog.showModal();
   return attempt;
 }
