@@ -96,7 +96,7 @@ func (s *tokenCalls) redraw(ctx context.Context, in *api.IssueTokenRequest, plan
 var errLimitLost = rpc.Problemf(api.ReasonRejected, "a restore of this outpost may have lost this bank's deposit limit and its newest accounts; "+
 	"give the limit with --deposit-limit, and the numbers that the bank has never given out with --unused-accounts")
 
-var errNeedsLimit = rpc.Problemf(api.ReasonRejected, "a bank needs a limit on the money that it may bring in, when it is new and when accounts change hands; "+
+var errNeedsLimit = rpc.Problemf(api.ReasonRejected, "a new bank needs a limit on the money that it may bring in, and so does a bank when accounts change hands; "+
 	"give --deposit-limit, or deposit_limit_minor, which may be 0")
 
 var errBanksChanged = rpc.Problemf(api.ReasonUnknown, "the outpost's banks changed meanwhile; repeat the call")
