@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/archiving"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/intake"
@@ -103,11 +102,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 		})
 	}
 	l.mu.Lock()
-	verified := len(archiving.Part.In(l.parts).Verified)
 	answer, err = l.controlOnce(c)
-	if len(archiving.Part.In(l.parts).Verified) > verified { // files leave only with a snapshot, which a full disk can't wait for
-		l.work = max(l.work, l.config.Options.SnapshotWork)
-	}
 	l.mu.Unlock()
 	if c.Part == nil || c.Part.Name != shipping.Part.Name() { // those come several times a second, and change no setting
 		l.publishSettings(index)

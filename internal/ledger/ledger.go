@@ -177,7 +177,9 @@ type Ledger struct {
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool
-	clock  stageClock
+	// hurried says that a snapshot is due whatever the work.
+	hurried atomic.Bool
+	clock   stageClock
 }
 
 // newLedger makes each package's type, with no state, and gives it the others that it uses.

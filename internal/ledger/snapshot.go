@@ -89,6 +89,9 @@ type savedState struct {
 	totals []byte
 }
 
+// HurrySnapshot has the next step cut a snapshot. Any goroutine may call it.
+func (l *Ledger) HurrySnapshot() { l.hurried.Store(true) }
+
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
 // work and beginning the next, when nothing else is changing the state. The
 // state is only frozen here; encoding and fsync run in the background.
@@ -96,10 +99,11 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	if l.format.Get() < formats.Floor { // an old log is being replayed, and the next new command raises the format
 		return
 	}
-	if l.work < l.config.Options.SnapshotWork || !l.saving.CompareAndSwap(false, true) {
+	if l.work < l.config.Options.SnapshotWork && !l.hurried.Load() || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
+	l.hurried.Store(false)
 	saved := savedState{Names: l.Names, Joined: l.Outposts - l.Founders, Home: l.Home, State: l.smallState(), Tip: l.streams.Tip, Digest: l.digest}
 	unscreened := *step // its pieces can take megabytes, so they are encoded in the background
 	unscreened.Pieces, unscreened.Watermarks, unscreened.Parcels = slices.Clone(step.Pieces), slices.Clone(step.Watermarks), slices.Clone(step.Parcels)

@@ -40,6 +40,13 @@ func (p pins) Listing() *raftgroup.Listing { return p.group.Load().Listing() }
 // Indexed implements vault.ArchivingReplica.
 func (p pins) Indexed() int64 { return p.bound.indexed.Load() }
 
+// HurrySnapshot implements vault.ArchivingReplica.
+func (p pins) HurrySnapshot() {
+	if l := p.state.ledger.Load(); l != nil {
+		l.HurrySnapshot()
+	}
+}
+
 // Owed implements vault.ArchivingReplica.
 func (p pins) Owed() func(name string) bool {
 	l := p.state.ledger.Load()
@@ -59,10 +66,7 @@ func (v *vaulting) verified() func() map[uint64]bool {
 	if v.pins == nil {
 		return nil
 	}
-	return func() map[uint64]bool {
-		now, _ := v.pins.Pins()
-		return now.VerifiedSet()
-	}
+	return v.keeper.Released
 }
 
 // pinning reports whether the vault must prune nothing, since files are being verified, or its newest snapshot may lack a table that has been.

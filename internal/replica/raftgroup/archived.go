@@ -10,8 +10,9 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
-// A cold file leaves the disk once the log says that two stores have it (R28). The next snapshot lists it as archived, and it is deleted
-// when that snapshot is durable. Every later snapshot does so too, and so whoever installs or restores one inherits the pin.
+// A cold file leaves the disk once the log says that two stores have it, and this replica has just read it from both (R28). The next
+// snapshot lists it as archived, and it is deleted when that snapshot is durable. Every later snapshot does so too, and so whoever
+// installs or restores one inherits the pin.
 
 // cacheName is the file of the extents that have been fetched for reads of archived files.
 const cacheName = "cache"
@@ -29,6 +30,18 @@ func (r *replica) markArchived(files []transfer.File) (leaving []transfer.File) 
 		}
 	}
 	return leaving
+}
+
+// keepWhole takes back another replica's word that files have left, for those that this one has whole and so has not left for later.
+// That word may be old, and this the last copy.
+func keepWhole(files, later []transfer.File) {
+	lacked := make(map[string]bool, len(later))
+	for i := range later {
+		lacked[later[i].Name] = true
+	}
+	for i := range files {
+		files[i].Archived = files[i].Archived && lacked[files[i].Name]
+	}
 }
 
 // Listing is the files of a replica's newest snapshot. It never changes.

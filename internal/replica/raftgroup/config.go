@@ -151,7 +151,7 @@ type Config struct {
 	SumsExtents func() bool
 	// ReadVault, if set, must call done once, on any goroutine, with what the vault has of a lineage's file, if anything. It must not block.
 	ReadVault func(lineage uint64, p transfer.Part, done func([]byte))
-	// ReadArchive is like ReadVault. Verified, if set, gives the marks of the files that may leave the disk, as the machine has them now.
+	// ReadArchive is like ReadVault. Verified, if set, gives the marks of the files that may leave the disk now.
 	ReadArchive func(p transfer.Part, done func([]byte))
 	Verified    func() map[uint64]bool
 	// Cold is FS as the machine sees it. It may be nil if no file of a snapshot is ever Cold.

@@ -46,6 +46,7 @@ func (f folder) install(hotOnly, retains bool, whole func(dir string, files []tr
 	} else if err != nil {
 		return err
 	}
+	keepWhole(s.files, later)
 	return f.writeSnapshot(s)
 }
 

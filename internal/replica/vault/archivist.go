@@ -26,6 +26,8 @@ type ArchivingReplica interface {
 	Pins() (_ archiving.State, ok bool)
 	CommitPins(c archiving.Command, done func(error))
 	Listing() *raftgroup.Listing
+	// HurrySnapshot has the replica cut one soon. Files leave only with a snapshot, which a full disk can't wait for.
+	HurrySnapshot()
 	// Indexed is the size of the index of references, which is in no Listing and never leaves.
 	Indexed() int64
 	// Owed gives the test of whether a link has yet to deliver some of a file. That stays on the disks, since a link must not depend on a store.
@@ -35,7 +37,8 @@ type ArchivingReplica interface {
 const archivistName = "archive"
 
 // archivist looks after the archive (R28). At the leader it has files leave, a batch at a time (leaving.go), and reads the archive
-// through (archive_scrub.go). At every replica it looks now and then whether the archive is there, since any may have to read from it.
+// through (archive_scrub.go). At every replica it looks now and then whether the archive is there, since any may have to read from it,
+// and it releases the replica's own copies (releasing.go).
 type archivist struct {
 	*job
 	pins  ArchivingReplica
@@ -51,6 +54,7 @@ type archivist struct {
 	// retryAt is when to try again after a batch has failed.
 	retryAt time.Duration
 	scrub   archiveScrub
+	releaser
 }
 
 func newArchivist(s *site) *archivist {
@@ -88,6 +92,8 @@ func (a *archivist) step() {
 	pause := a.Options.Round / 5
 	switch {
 	case err != nil:
+	case known && a.release(&v, &pins):
+		pause = a.breath()
 	case leads:
 		command, pause, err = a.lead(&v, &pins)
 	case pins.Whole != "" && pins.Whole != a.archive.vault.making:
@@ -95,6 +101,7 @@ func (a *archivist) step() {
 	}
 	if err != nil {
 		a.archive, a.batch = Archive{}, nil
+		a.withdraw()
 		if !leads || len(pins.Pinned) == 0 {
 			a.fail(err)
 			return

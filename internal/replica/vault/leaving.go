@@ -67,6 +67,7 @@ func (a *archivist) leave(v *View, listing *raftgroup.Listing, pins *archiving.S
 			return nil, 0, err
 		}
 		a.stalled.Store(nil)
+		a.noteRead(b.marks)
 		return &archiving.Command{Verify: true}, 0, nil
 	}
 	return nil, a.breath(), a.verify(v, b)

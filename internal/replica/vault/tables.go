@@ -16,15 +16,16 @@ import (
 
 // Each replica merges tables of keys at its own pace, so one may merge a table that leaves another, and then no longer lists it.
 // The log therefore describes every table that may leave. Whichever replica uploads keeps all of those in the vault, and whichever leads keeps them in the archive.
+// Volumes count as tables here, since a replica may have yet to write one that has left another.
 
-const tablePrefix = "keys/"
+const tablePrefix, volumePrefix = "keys/", "streams/volume-"
 
 // tables has files by name.
 type tables map[string]transfer.File
 
 func describeTables(files []transfer.File) (described [][]byte) {
 	for _, f := range files {
-		if strings.HasPrefix(f.Name, tablePrefix) {
+		if strings.HasPrefix(f.Name, tablePrefix) || strings.HasPrefix(f.Name, volumePrefix) {
 			described = append(described, f.Extents.Append(wire.Uint(wire.Int(wire.Bytes(nil, f.Name), f.Size), f.Sum)))
 		}
 	}
