@@ -16,3 +16,6 @@ func IsChunk(msg []byte) bool {
 
 // TakeoverPhase is the phase that the disk has. It is for a simulation, which has one thread.
 func (g *Group) TakeoverPhase() takeover.Phase { return g.takeover.Record().Phase }
+
+// QueuedResponses counts the messages that wait for the next write.
+func (g *Group) QueuedResponses() int { return len(g.replica.queued.responses) }

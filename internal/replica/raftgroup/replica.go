@@ -78,6 +78,7 @@ type replica struct {
 	trail    trail
 	early    earlyCommit
 	watchdog watchdog
+	repeats  repeats
 
 	configurations []configuration
 	nextChange     int
@@ -265,7 +266,7 @@ func (r *replica) onMessage(from network.Slot, body []byte) error {
 	if m.GetTo() != r.identity.id || m.GetFrom() < r.members().at(from).id {
 		return nil
 	}
-	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {
+	if !r.dropsWhilePaused(m) && !r.dropsAsRepeat(from, m) && r.passesToRaft(m) {
 		r.early.noteAnswer(from, m)
 		r.step(m)
 		r.observe(m)
@@ -319,7 +320,9 @@ func (r *replica) onTick() {
 		return
 	}
 	if r.leading() {
-		for slot, progress := range network.Slotted(r.progress()) {
+		all := r.progress()
+		r.watchRepeats(all)
+		for slot, progress := range network.Slotted(all) {
 			if !r.members()[slot].vacant {
 				r.offerSnapshot(slot, progress)
 				r.promote(slot, progress)
@@ -334,6 +337,7 @@ func (r *replica) onTick() {
 		r.commits[0] = r.state.Commit
 		r.watchCommits()
 	} else {
+		r.repeats = repeats{}
 		r.watchLeader()
 	}
 	r.expireProposals()

@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/disktrust"
 )
 
@@ -38,7 +39,7 @@ func (r *replica) standsAside(slot network.Slot) bool {
 	}
 	var able uint64
 	for other, m := range network.Slotted(r.members()) {
-		if !m.learner && g.space(other) == SpaceEnough && g.seemsCurrent(other) {
+		if !m.learner && g.space(other) == SpaceEnough && g.seemsCurrent(other) && !g.verdicts[other].Has(health.Blocking) {
 			able |= 1 << other
 		}
 	}

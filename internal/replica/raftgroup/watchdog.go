@@ -77,6 +77,7 @@ func (r *replica) watchCommits() {
 	}
 	switch {
 	case !r.followersStarve():
+	case !r.replayed() && !r.someFollowerHasReplayed(): // its successor would do no better
 	case w.withheld: // as while it replays a long log, so the network is not to blame
 		r.sitOut()
 	default:
@@ -121,6 +122,16 @@ func (r *replica) followersStarve() bool {
 		}
 	}
 	return starving > g.size()/2
+}
+
+// someFollowerHasReplayed reports whether another voter has applied all that it has handed to its machine.
+func (r *replica) someFollowerHasReplayed() bool {
+	for slot, m := range network.Slotted(r.members()) {
+		if h := &r.g.peers[slot].hello; r.g.isUp(slot) && !m.learner && h.applied >= h.commit.Index {
+			return true
+		}
+	}
+	return false
 }
 
 // stepDown can't be a hand-over, for which the successor must first have the leader's whole log.
