@@ -65,6 +65,20 @@ func (s *approvals) ask(ctx context.Context, call *overseen) error {
 	return problem
 }
 
+// spend uses up the approval of a call of many rows. A row that was invalid or put off has left its key unused, and could otherwise act on what the approver never saw.
+func (s *approvals) spend(ctx context.Context, call *overseen) error {
+	l, err := s.readBack(ctx)
+	if err != nil || l == nil || l.Format() < ledger.Format8 {
+		return err
+	}
+	desk, _, now := l.Oversight()
+	r := desk.Find(call.who.tokenID(), call.act.Fields, now)
+	if r != nil && r.Serves() && s.unwatched.Control(ctx, ledger.Control{Act: &oversight.Act{Call: call.act.Call}, Oversee: &oversight.Command{Spend: r.ID}, Needs: ledger.Format8}) != nil {
+		return errNotReadBack()
+	}
+	return nil
+}
+
 func describeParty(p oversight.Party) *api.Actor {
 	if p.Token == 0 {
 		return nil

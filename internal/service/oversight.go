@@ -95,6 +95,8 @@ type overseen struct {
 	waits, settled bool
 	// committed says that the log has one of the call's commands.
 	committed bool
+	// spend comes before the call's answer.
+	spend func() error
 }
 
 // oversee stands before every handler. Holders and gateways pass straight through, as do banks' payments.
@@ -109,6 +111,7 @@ func (s *approvals) oversee(next connect.ServerFunc) connect.ServerFunc {
 			return next(ctx, spec, stream)
 		}
 		call := &overseen{ServerStream: stream, who: who, procedure: spec.Procedure, class: a.class}
+		call.spend = func() error { return s.spend(ctx, call) }
 		who.overseen = call
 		err := next(ctx, spec, call)
 		if call.waits && !call.settled {
@@ -145,6 +148,16 @@ func (c *overseen) Receive(message any) error {
 	}
 	c.act = act
 	return nil
+}
+
+// Send holds the answer back until the call's approval is used up, so that nobody learns which rows are left over while it still serves them.
+func (c *overseen) Send(message any) error {
+	if c.committed && c.whole != nil && c.class == admission.Payment && c.act.Omitted != "" {
+		if err := c.spend(); err != nil {
+			return err
+		}
+	}
+	return c.ServerStream.Send(message)
 }
 
 // generated is a request's own encoding, which is always the same, and leaves it to the handler to refuse bad UTF-8.

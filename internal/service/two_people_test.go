@@ -197,3 +197,32 @@ func TestARepeatGivesNoFreshTokenOnceTheFirstIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestADoneApprovalServesNoRowThatItLeftUndone(t *testing.T) {
+	t.Parallel()
+	o, ctx := newOffice(t, rig.Start(t, rig.Options{Node: rig.Real})), rig.Context(t)
+	o.setRule(true)
+	batch := batchFrom("earth-1:1", "row", 2, 1)
+	first := together(o, func() (*api.PayBatchResponse, error) { return o.alice.PayBatch(ctx, batch) })
+	equal(t, "the retry", rig.Must(o.alice.PayBatch(ctx, batch))(t).Answers[1].Id, first.Answers[1].Id)
+
+	gateway := o.as(together(o, func() (*api.IssueTokenResponse, error) {
+		return o.alice.IssueToken(ctx, &api.IssueTokenRequest{Key: "gateway", Role: api.RoleGateway})
+	}).Secret)
+	credit := func(reference string) {
+		rig.Must(gateway.Pay(ctx, &api.Payment{Key: reference, From: "earth-1:1", To: "earth-1:2", AmountMinor: 100, EndToEndId: reference}))(t)
+	}
+	var document string
+	for _, reference := range []string{"one", "two"} {
+		document += `<TxInf><RtrId>` + reference + `</RtrId><OrgnlEndToEndId>` + reference + `</OrgnlEndToEndId><RtrdIntrBkSttlmAmt Ccy="XXX">1.00</RtrdIntrBkSttlmAmt>` +
+			`<RtrRsnInf><Rsn><Cd>AC06</Cd></Rsn></RtrRsnInf><OrgnlTxRef><DbtrAcct><Id><Othr><Id>earth-1:1</Id></Othr></Id></DbtrAcct>` +
+			`<CdtrAcct><Id><Othr><Id>earth-1:2</Id></Othr></Id></CdtrAcct></OrgnlTxRef></TxInf>`
+	}
+	message := &api.SubmitMessageRequest{Document: []byte(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09"><PmtRtr>` +
+		`<GrpHdr><MsgId>m</MsgId><NbOfTxs>2</NbOfTxs></GrpHdr>` + document + `</PmtRtr></Document>`)}
+	send := func() (*api.MessageReport, error) { return o.alice.SubmitMessage(ctx, message) }
+	credit("one")
+	equal(t, "the first return", together(o, send).Transactions[0].Status, "ACSC")
+	credit("two")
+	equal(t, "the second, once it has been approved again", together(o, send).Transactions[1].Status, "ACSC")
+}

@@ -44,7 +44,7 @@ type Act struct {
 	Again bool `json:",omitempty"`
 }
 
-// Append encodes the act for a batch. Every row of a batch has a key, so it needs no Once.
+// Append encodes the act for a batch. Every row of a batch has a key, so it needs no Once. Command.Spend ends the approval of rows that left theirs unused.
 func (a *Act) Append(dst []byte) []byte {
 	const lengths = 16
 	dst = slices.Grow(dst, lengths+len(a.Call)+len(a.Role)+len(a.Person)+len(a.Request)+len(a.Omitted)+len(a.Fields))

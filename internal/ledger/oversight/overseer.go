@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/tokens"
 )
@@ -55,6 +56,8 @@ type Command struct {
 	Ask              bool      `json:",omitempty"`
 	Approve, Decline RequestID `json:",omitempty"`
 	Set              *Setting  `json:",omitempty"`
+	// Spend follows the whole answer to an approved call of many rows. It needs format 8.
+	Spend RequestID `json:",omitempty"`
 	// Replica names one at which the token Caller has had the Act carried out, outside the log. That token may have ended since.
 	Replica string    `json:",omitempty"`
 	Caller  tokens.ID `json:",omitempty"`
@@ -107,6 +110,19 @@ func (o Overseer) approved(r *Request) bool {
 
 // spent reports whether a request with no key has been used by another call.
 func (r *Request) spent(act *Act) bool { return r.Acted && r.Once != act.Once }
+
+// Serves reports whether a request that has acted would still let its unanswered rows act, as the repeat of a call that was cut off needs.
+func (r *Request) Serves() bool { return r.Acted && r.Once == 0 }
+
+// spend ends that. Rows that have been answered need no approval for their replays.
+func (o Overseer) spend(id RequestID) {
+	const noCall = 2 // an act's Once is odd or 0
+	o.change(id, func(r *Request) {
+		if r.Serves() {
+			r.Once = noCall
+		}
+	})
+}
 
 // Permit says whether an act may go ahead, and gives the request that allows it, if it needs one.
 func (o Overseer) Permit(by tokens.ID, act *Act, now entry.Time) (*Request, error) {
@@ -172,7 +188,10 @@ func (o Overseer) Apply(env part.Env, by tokens.ID, act *Act, c *Command) error 
 	case c.Approve != 0:
 		return o.approve(c.Approve, o.party(by, act), act, env.Reading)
 	case c.Decline != 0:
-		return o.decline(c.Decline, o.party(by, act), act, env.Reading)
+		return o.decline(c.Decline, o.party(by, act), act, env)
+	case c.Spend != 0:
+		o.spend(c.Spend)
+		return nil
 	case c.Set != nil:
 		return o.set(c.Set)
 	}
@@ -234,10 +253,15 @@ func (o Overseer) approve(id RequestID, who Party, act *Act, now entry.Time) err
 	return nil
 }
 
-func (o Overseer) decline(id RequestID, who Party, act *Act, now entry.Time) error {
+func (o Overseer) decline(id RequestID, who Party, act *Act, env part.Env) error {
+	now := env.Reading
 	switch r := o.Named(id, now); {
 	case r == nil:
 		return ErrNoRequest
+	case r.Serves() && env.Format >= formats.V8:
+		o.write(now, &Record{Event: Refused, Token: who.Token, Label: who.Label, Act: *act, Approval: id, Effect: Effect{Refusals: 1}})
+		o.spend(id)
+		return errors.New("that request has been carried out already; if it has left any row undone, that now needs a new approval")
 	case r.Acted:
 		return errors.New("that request has been carried out already")
 	}

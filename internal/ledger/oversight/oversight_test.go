@@ -103,3 +103,12 @@ func TestALongRequestBringsTheNextSnapshotNearer(t *testing.T) {
 	d.Tick(time.Second)
 	Want(t, "a snapshot has followed it", d.LastSnapshot.Index > last, true)
 }
+
+func TestDecliningARequestThatHasActedStopsTheRest(t *testing.T) {
+	d := underTheRule(t)
+	Must(t, errors.Join(d.ask("ann", "rows"), d.approveLast(), d.setLead("rows"), d.setLead("rows")))
+	open, _, _ := d.Oversight()
+	decline := ledger.Control{Oversee: &oversight.Command{Decline: open.Requests[len(open.Requests)-1].ID}}
+	Want(t, "whether it is said to be too late", errors.Is(d.give("bo", "", oversight.Nobody, decline), ledger.ErrControl), true)
+	Want(t, "one more part of the call", d.setLead("rows"), oversight.ErrNeedsApproval)
+}
