@@ -50,6 +50,16 @@ func (r *Row) kind() string {
 	return r.Kind.String()
 }
 
+// appendID tells a day's two lines in transit from each other and from its close, as camt.053 does, since importers drop a row whose id they have seen.
+func (r *Row) appendID(b []byte, n *network.Network) []byte {
+	if b = n.AppendID(b, r.ID); r.State != api.StateBooked {
+		return b
+	} else if r.To.None() {
+		return append(b, "/DBIT"...)
+	}
+	return append(b, "/CRDT"...)
+}
+
 // RowOf converts an entry of the API.
 func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 	row = Row{Position: entry.Position(e.Position), State: e.State, Unreleased: e.Unreleased && e.Position == 0, Entry: entry.Entry{
@@ -162,7 +172,7 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	if e.byPosition() {
 		b = strconv.AppendUint(b, uint64(r.Position), 10)
 	} else {
-		b = append(append(n.AppendID(b, r.ID), ','), r.State...)
+		b = append(append(r.appendID(b, n), ','), r.State...)
 	}
 	b = e.stamps.append(append(b, ','), entry.Time(r.Stamp))
 	b = append(append(b, ','), n.Name(r.ID.Stream)...)
@@ -210,7 +220,7 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	if e.byPosition() {
 		b = strconv.AppendUint(append(b, `{"position":`...), uint64(r.Position), 10)
 	} else {
-		b = n.AppendID(append(b, `{"id":"`...), r.ID)
+		b = r.appendID(append(b, `{"id":"`...), n)
 		b = appendString(append(b, `","state":`...), r.State)
 	}
 	b = e.stamps.append(append(b, `,"stamp":"`...), entry.Time(r.Stamp))

@@ -192,3 +192,16 @@ func BenchmarkHistory(b *testing.B) {
 		})
 	}
 }
+
+func TestADaysLinesInTransitHaveIDsOfTheirOwn(t *testing.T) {
+	day := &api.Day{Id: "mars-9"}
+	for _, format := range []Format{CSV, JSONLines} {
+		encoder := Encoder{Network: network.Reference(), Format: format, ByID: true}
+		for change, id := range map[int64]string{-5: "mars-9/DBIT", 5: "mars-9/CRDT"} {
+			row, err := encoder.Row(day.InTransit("mars:1", change))
+			if line := string(encoder.Append(nil, &row)); err != nil || !strings.Contains(line, id) {
+				t.Errorf("want the id %s in %s: %v", id, line, err)
+			}
+		}
+	}
+}
