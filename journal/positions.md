@@ -32,7 +32,7 @@ A file is keyed by its stream's chain and by the assignments up to its last stam
 `TestNoSumOutlastsTheAssignmentThatARestoreLoses` has that case.
 
 A period by dates is no prefix of the history when outposts have leads. Adding up the accounts' balances at such a cut gave a figure that the flows didn't explain, if an assignment lay near the cut.
-So a position is defined as the sum of what each entry did, and is reached from the stored balances by going forwards in some streams and back in others.
+So a position was defined as the sum of what each entry did, and is reached from the stored balances by going forwards in some streams and back in others. That definition [was wrong](bugs/position-is-not-the-banks-money.md).
 
 ## Measured
 

@@ -1,11 +1,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
@@ -76,9 +79,9 @@ func (s *tokenCalls) redraw(ctx context.Context, in *api.IssueTokenRequest, plan
 	if draft == nil || draft.Accounts != plan.Accounts {
 		return nil, errBanksChanged
 	}
-	earlier, err := admission.Uncharged(ctx, l).DepositsBefore(draft)
+	earlier, err := s.depositsBefore(ctx, l, draft)
 	if err != nil {
-		return nil, s.node.Check(err)
+		return nil, err
 	}
 	finish := ledger.Control{Part: banking.Part.Command(banking.Command{Finish: &banking.Finish{Index: draft.Index, Earlier: earlier}})}
 	if entry.ValidBankName(plan.Name) {
@@ -91,6 +94,17 @@ func (s *tokenCalls) redraw(ctx context.Context, in *api.IssueTokenRequest, plan
 		return bank, nil
 	}
 	return nil, errBanksChanged
+}
+
+// depositsBefore waits for cold files as long as it gets any further. If the caller gives up, its next call goes on from there.
+func (s *tokenCalls) depositsBefore(ctx context.Context, l *ledger.Ledger, draft *banking.Draft) (entry.Amount, error) {
+	for {
+		had := s.deposits.Entries
+		err := s.node.WithCold(ctx, func() error { return admission.Uncharged(ctx, l).CountDeposits(draft, &s.deposits) })
+		if !errors.Is(err, disk.ErrCold) || s.deposits.Entries == had || ctx.Err() != nil {
+			return s.deposits.Net, s.node.Check(err)
+		}
+	}
 }
 
 var errLimitLost = rpc.Problemf(api.ReasonRejected, "a restore of this outpost may have lost this bank's deposit limit and its newest accounts; "+
@@ -134,8 +148,8 @@ func (s *tokenCalls) checkTokensOf(l *ledger.Ledger, plan *banking.Charter, hold
 	for t := range l.Tokens(0) {
 		switch {
 		case t.Role == api.RoleBank && t.Accounts.Overlaps(redrawn) && s.verifier.isGood(&t):
-			return rpc.Problemf(api.ReasonRejected, "the bank's token %v is still good for the accounts %v; "+
-				"give that bank's name and all of its accounts to add to them, or first revoke its tokens", token.ID(t.ID), t.Accounts)
+			return rpc.Problemf(api.ReasonRejected, "the accounts %v are %s's, and its token %v is still good; "+
+				"give that bank's name and all of its accounts to add to them, or first revoke its tokens", t.Accounts, cmp.Or(holdings.NameOf(t.Accounts), "a bank"), token.ID(t.ID))
 		case t.Issuer != 0 && leaving.Has(t.Account.Number()) && s.verifier.isGood(&t) && !l.Revoked(t.Issuer):
 			return rpc.Problemf(api.ReasonRejected, "the bank that would lose %s has issued its holder a token that is still good; first revoke the bank's token %v, "+
 				"even if it has expired, which ends the holders' tokens that it has issued", s.net().FormatAccount(t.Account), token.ID(t.Issuer))

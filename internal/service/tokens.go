@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/query"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -24,8 +25,9 @@ type tokenCalls struct {
 	*writing
 	*wording
 	*auditLog
-	// chartering is held while a bank's token is issued.
+	// chartering is held while a bank's token is issued. It guards deposits, which is how far the last count of a new bank's has come.
 	chartering    sync.Mutex
+	deposits      query.DepositCount
 	formerSenders formerSenders
 }
 

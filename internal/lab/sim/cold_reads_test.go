@@ -12,7 +12,9 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/banking"
 	"meridian.example/meridian/internal/ledger/finding"
+	"meridian.example/meridian/internal/ledger/query"
 )
 
 // Each read is tried on a replica that has no cold byte yet, and again after each extent that it sends for. So it fails once at every place where it can.
@@ -117,4 +119,24 @@ func TestAReadOfColdFilesFailsOrIsWhole(t *testing.T) {
 func (w *aged) detailedRow() ledger.Request {
 	rows := w.batches[1].Requests
 	return rows[slices.IndexFunc(rows, func(r ledger.Request) bool { return r.Details != nil && r.Details.EndToEndID != "" })]
+}
+
+// The count may be of more entries than the cache holds, so it would never end if it began again after each miss.
+func TestACountOfDepositsKeepsItsPlaceAcrossMisses(t *testing.T) {
+	longtest.Slow(t)
+	w := coldWorldWith(t, 10, stalledFill, func(*World) {})
+	leader, m, _ := w.Roles(Far)
+	w.rebuild(m)
+	w.Converge()
+	draft := &banking.Draft{Since: w.ledgerOf(leader).Count(Far), Added: entry.RangesOf(entry.AccountRange{First: 1, Last: 1 << 20})}
+	var count query.DepositCount
+	places := map[entry.Number]bool{}
+	for err := w.ledgerOf(m).CountDeposits(draft, &count); err != nil; err = w.ledgerOf(m).CountDeposits(draft, &count) {
+		w.Require(errors.Is(err, disk.ErrCold), "the count gave %v", err)
+		places[count.Entries] = true
+		w.Sim.Run(10 * time.Millisecond)
+	}
+	want, err := w.ledgerOf(leader).DepositsBefore(draft)
+	w.Must(err)
+	w.Require(len(places) > 1 && count.Net == want && count.Entries == draft.Since, "the count stopped at %v, and gave %d in place of %d", places, count.Net, want)
 }

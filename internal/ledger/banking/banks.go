@@ -41,6 +41,8 @@ type State struct {
 	LastID uint32 `json:",omitempty"`
 
 	encoded encoding
+	// index is nil until Of needs it. Whatever changes a bank's accounts or its place clears it.
+	index []indexed
 }
 
 // Draft is a bank that is being given accounts. Those may have years of entries, which no command has the time to read.
@@ -128,7 +130,7 @@ func (s *State) finish(earlier entry.Amount, format formats.Format) {
 	}
 	b.Accounts, b.Net = d.Accounts, b.Net+d.Net+earlier
 	s.Banks = append(slices.DeleteFunc(s.Banks, func(old Bank) bool { return old.Accounts.Overlaps(d.Accounts) }), b)
-	s.Draft = nil
+	s.Draft, s.index = nil, nil
 }
 
 // NextID gives an ID that no bank has had. Before format 8 only a newer bank put an end to one, so the highest was always among the Banks.
@@ -148,16 +150,6 @@ func (s *State) Restore(part.Env) {
 		b := &s.Banks[i]
 		b.Limit, b.LimitLost, b.Unused = new(entry.Amount(0)), true, entry.AccountRanges{}
 	}
-}
-
-// Of gives the bank that has an account number, or nil.
-func (s *State) Of(number uint32) *Bank {
-	for i := range s.Banks {
-		if s.Banks[i].Accounts.Has(number) {
-			return &s.Banks[i]
-		}
-	}
-	return nil
 }
 
 // With gives the bank that has exactly these accounts and is no Remnant, or nil.

@@ -87,5 +87,5 @@ func (s *State) Follow(c *Charter, fresh uint32) {
 			s.Banks = append(s.Banks, Bank{Bank: entry.Bank{ID: old.ID, Accounts: rest}, Limit: new(entry.Amount(0)), Remnant: true})
 		}
 	}
-	s.LastID, s.encoded.current = fresh, false
+	s.LastID, s.encoded.current, s.index = fresh, false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -222,4 +223,21 @@ func ranges(t *testing.T, text string) entry.AccountRanges {
 	accounts, err := entry.ParseAccountRanges(text)
 	Must(t, err)
 	return accounts
+}
+
+// Checking each such file hashed all the earlier assignments, so a read took time that grew with their square.
+func TestAReadKeepsNoFileForEachAssignment(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	for i := range 10 {
+		all[Mars].Charter(fmt.Sprint(10*i + 1))
+	}
+	for _, o := range all {
+		o.Tick(time.Second)
+	}
+	Converge(all)
+	Converge(all)
+	Want(t, "whether the first bank has a position", shown(all[Earth], ledger.Period{})["mars/bank-1 closing"] > 0, true)
+	files, _ := all[Earth].FS.List("/ledger/positions")
+	files = slices.DeleteFunc(files, func(name string) bool { return strings.HasPrefix(name, "span-") })
+	Want(t, fmt.Sprint("the files ", files), len(files), 1)
 }
