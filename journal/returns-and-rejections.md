@@ -23,6 +23,8 @@ They had three causes, all of them defaults that leaned the unsafe way.
 
 A repeat is compared with the entry that its key made, and is not sent again. The ledger's fingerprint has the payment's id, which a restore may change. So a repeat with another memo replays.
 
+On real processes, the command of 46dfa334 made a return with an `RtrId`, made one with none, and had one refused. This release gave all three the same answers.
+
 ## What is left
 
 - A copy with another payer is paid again unless it has the same UETR and payee. `TxId` alone can't be claimed for all payers, since each customer's program may choose its own.

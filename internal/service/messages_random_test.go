@@ -113,7 +113,7 @@ func (h *clearingHouse) freeze(account int, frozen bool, key string) {
 	if frozen {
 		set = h.operator.Freeze
 	}
-	rig.Must(set(h.Context(), &api.FreezeRequest{Key: key, Account: local(account)}))(h.T)
+	rig.Must(set(rig.Context(h.T), &api.FreezeRequest{Key: key, Account: local(account)}))(h.T)
 }
 
 // wishPayment gives payments between other accounts the same references and amounts.
@@ -217,7 +217,7 @@ func (h *clearingHouse) deliver(copies []sentCopy, byBank bool) {
 		body += c.xml
 	}
 	document := fmt.Sprintf(`<%s xmlns="urn:iso:std:iso:20022:tech:xsd:%s"><GrpHdr><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</%[1]s>`, root, name, len(copies), body)
-	report, err := sender.SubmitMessage(h.Context(), &api.SubmitMessageRequest{Document: []byte(document)})
+	report, err := sender.SubmitMessage(rig.Context(h.T), &api.SubmitMessageRequest{Document: []byte(document)})
 	if reason := client.Reason(err); err != nil && reason != api.ReasonMalformed {
 		h.Fatalf("%v for %s", err, document)
 	}
@@ -254,7 +254,7 @@ func (h *clearingHouse) follow(c sentCopy, t *api.MessageReport_Transaction) {
 // entriesOf looks in all the books for what a wish has made.
 func (h *clearingHouse) entriesOf(w *wish) (made []*api.Entry) {
 	for account := range 6 {
-		for _, e := range rig.Must(h.operator.GetStatement(h.Context(), &api.GetStatementRequest{Account: local(account + 1), Limit: api.MaxPage}))(h.T).Entries {
+		for _, e := range rig.Must(h.operator.GetStatement(rig.Context(h.T), &api.GetStatementRequest{Account: local(account + 1), Limit: api.MaxPage}))(h.T).Entries {
 			if e.From == local(account+1) && (e.RefundOf == "" && e.Remittance == w.name || e.Memo == w.name) {
 				made = append(made, e)
 			}

@@ -10,4 +10,4 @@
 
 **Test.** `paying.TestACopyOfAnOrderWithAnotherPayerIsNotPaid`, `service.TestBanksThatFollowTheReportsPayAndReturnEverythingOnce`.
 
-**Cost.** One more key record for each such payment, which also leaves the fast path for new keys. A copy is still paid if it has no UETR, if its payee differs too, or if the first was made before format 8.
+**Cost.** One more key record for each such payment, which also leaves the fast path for new keys. A message of 90,000 took 3.2, 3.5 and 10.9 s, and before 3.5, 3.5 and 13.2 s, run in turn on a crowded machine. A copy is still paid if it has no UETR, if its payee differs too, or if the first was made before format 8.

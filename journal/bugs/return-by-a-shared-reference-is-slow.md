@@ -6,7 +6,7 @@
 
 **Cause.** The index is by reference alone.
 
-**Fix.** If the first page is not the last, the search reads the two accounts' entries in turn, and stops with the one that has fewer. A repeat with an `RtrId` searches nothing.
+**Fix.** If the first page is not the last, the search reads the two accounts' entries in turn, and stops with the one that has fewer. A repeat with an `RtrId` searches nothing. With 300,000 such credits the command took 0.08 s, where it took 1.7 s. That is one run of each, and a million was not tried.
 
 **Test.** `detailing.TestASearchBetweenTwoAccountsPassesOverOthersWithTheReference`.
 

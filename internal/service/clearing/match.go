@@ -61,7 +61,7 @@ func (o *Outpost) search(ctx context.Context, t *iso20022.Transaction) (id strin
 		}
 		for _, e := range page.Entries {
 			switch {
-			case e.Kind != entry.Payment.String() || e.RefundOf != "" || mismatch(t, e) != "":
+			case e.Kind != entry.Payment.String() || mismatch(t, e) != "":
 			case e.LacksDetails():
 				return "", invalid(ReasonMatchInDoubt, "it may be of %s, whose references are %s; give %s", e.Id, e.Details, itsID), nil
 			case found != nil && found.Id != e.Id:

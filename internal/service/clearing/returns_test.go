@@ -275,3 +275,10 @@ func TestAReturnIsNotMadeOfACreditThatMayHaveAnUnseenTwin(t *testing.T) {
 	c.blind = []string{"earth"}
 	c.want(t, made)
 }
+
+// A refund can't go back, but a bank may mean it all the same.
+func TestARefundWithTheReferenceIsATwinToo(t *testing.T) {
+	c := newCredited("mars-7")
+	c.add("mars-8").RefundOf = "mars-3"
+	c.want(t, "PDNG ambiguous")
+}
