@@ -9,7 +9,7 @@ import (
 
 const detailsDir = "details"
 
-// detailsWork is what it costs to replay the saving of one entry's details, in units of one entry taken in.
+// detailsWork is what it costs to replay the saving of an own entry's details, in units of one entry taken in.
 const detailsWork = 2
 
 func (l *Ledger) detailsNames() detailing.Names {
@@ -54,7 +54,7 @@ func (l *Ledger) installDetails(in *arrival) {
 	if l.details.Install(&in.parcels); in.parcels.Records > 0 {
 		l.upkeep.details.wake()
 	}
-	if l.work += detailsWork * in.parcels.Records; in.parcels.Refused > 0 {
+	if l.work += in.parcels.Work; in.parcels.Refused > 0 {
 		l.log.Warn("parcels of details could not be read, and were dropped", "parcels", in.parcels.Refused)
 	}
 }

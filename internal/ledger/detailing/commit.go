@@ -13,6 +13,9 @@ import (
 // once it touches another. It decides what is committed, so it is part of the format.
 const mostRanges = 4096
 
+// A text that repeats takes a few bits in its parcel, but is checked, hashed and coded whole. The longest take up to 6 µs a record.
+const recordWork, textBytesPerWork = 2, 48
+
 // Arrived is what a step's parcels come to.
 type Arrived struct {
 	runs []detaillog.Run
@@ -20,6 +23,8 @@ type Arrived struct {
 	covered coverage
 	// Records counts the details that are new, and Refused the parcels whose bodies were not valid.
 	Records, Refused int
+	// Work is what a replay would spend on them, in units of one entry taken in.
+	Work int
 }
 
 // News reports whether the parcels covered any new numbers.
@@ -42,6 +47,9 @@ func (m *Moment) Unpack(parcels []parcel.Parcel, outposts int) (a Arrived) {
 			continue
 		}
 		records, valid := open(&decoder, &p)
+		for i := range records {
+			a.Work += recordWork + (len(records[i].EndToEndID)+len(records[i].Remittance))/textBytesPerWork
+		}
 		if !valid {
 			a.Refused++
 			continue

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/detailing"
@@ -96,23 +97,34 @@ const partPages, partsAtOnce = 4, 16
 func (m *moment) searchPages(matches []matched, pages []int64, enough int, match func(*entry.Details) bool) (_ []matched, left []int64, _ error) {
 	for len(pages) > 0 && len(matches) < enough {
 		parts := slices.Collect(slices.Chunk(pages[:min(len(pages), partsAtOnce*partPages)], partPages))
-		found, errs := make([][]matched, len(parts)), make([]error, len(parts))
+		found, errs := make([][]matched, len(parts)*partPages), make([]error, len(parts)*partPages)
+		counts := make([]atomic.Int64, len(parts))
+		// One page can have thousands of matches, so none is read once those before it have enough.
+		needed := func(part int) bool {
+			sum := len(matches)
+			for i := range counts[:part+1] {
+				sum += int(counts[i].Load())
+			}
+			return sum < enough
+		}
 		m.view.Parallel(len(parts), func(i int) {
 			finder := m.details.Finder()
 			defer finder.Close()
-			for _, n := range parts[i] {
-				page, err := finder.Page(n)
-				if errs[i] = err; err != nil {
+			for j := 0; j < len(parts[i]) && needed(i); j++ {
+				k := i*partPages + j
+				page, err := finder.Page(parts[i][j])
+				if errs[k] = err; err != nil {
 					return
 				}
-				found[i] = m.appendMatches(found[i], page, match)
+				found[k] = m.appendMatches(nil, page, match)
+				counts[i].Add(int64(len(found[k])))
 			}
 		})
-		for i := 0; i < len(parts) && len(matches) < enough; i++ {
-			if errs[i] != nil {
-				return nil, nil, errs[i]
+		for k := 0; k < len(found) && len(pages) > 0 && len(matches) < enough; k++ {
+			if errs[k] != nil {
+				return nil, nil, errs[k]
 			}
-			matches, pages = append(matches, found[i]...), pages[len(parts[i]):]
+			matches, pages = append(matches, found[k]...), pages[1:]
 		}
 	}
 	return matches, pages, nil
@@ -126,10 +138,14 @@ type matched struct {
 }
 
 func (m *moment) appendMatches(matches []matched, page *detaillog.Page, match func(*entry.Details) bool) []matched {
+	var last entry.Details
 	for i := len(page.Records) - 1; i >= 0; i-- {
 		if r := &page.Records[i]; match(&r.Details) {
 			if n, named := m.details.Number(page.Source, r); named {
-				matches = append(matches, matched{page.Source, detaillog.Record{Key: r.Key, Check: r.Check, Details: detailing.Detach(r.Details)}, n})
+				if r.Details != last { // matches that repeat share one copy
+					last = detailing.Detach(r.Details)
+				}
+				matches = append(matches, matched{page.Source, detaillog.Record{Key: r.Key, Check: r.Check, Details: last}, n})
 			}
 		}
 	}

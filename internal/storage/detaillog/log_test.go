@@ -111,8 +111,8 @@ func TestTwoFrontsKeepToTheirOwnShelves(t *testing.T) {
 	fill(t, l, order)
 	for _, key := range []uint64{5000, 105000} {
 		r := l.Reader()
-		if _, found, err := r.Find(otherSource, key); err != nil || !found || len(r.cache) > 2 {
-			t.Errorf("key %d: found %v in %d pages: %v", key, found, len(r.cache), err)
+		if _, found, err := r.Find(otherSource, key); err != nil || !found || len(r.cache.pages) > 2 {
+			t.Errorf("key %d: found %v in %d pages: %v", key, found, len(r.cache.pages), err)
 		}
 		r.Close()
 	}
@@ -259,7 +259,7 @@ func TestFirstFileIsTheFirstThatARangeReads(t *testing.T) {
 	for low := uint64(1); low <= last+50; low += 37 {
 		r, want := l.Reader(), ""
 		must(t, r.Range(ownSource, low, last+50, func(*Record) bool { return false }))
-		for page := range r.cache {
+		for page := range r.cache.pages {
 			if name := l.files.Name(page); want == "" || name < want {
 				want = name
 			}

@@ -2,7 +2,9 @@ package detaillog
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,14 +13,14 @@ import (
 	"meridian.example/meridian/internal/storage/pagelog"
 )
 
-// cachedPages lets a read that goes through many sources in step decode each page once.
-const cachedPages = 64
+// cachedBytes holds about 64 ordinary pages once they are decoded. One page of long texts that nearly repeat can take more.
+const cachedBytes = 2 << 20
 
 // Reader reads a log for one goroutine, beside its changes. It sees at least what the log had when the Reader was made.
 type Reader struct {
 	log     *Log
 	sources map[Source][]readShelf
-	cache   map[int64]*Page
+	cache   pageCache
 	decoder Decoder
 	file    pagelog.Reader
 }
@@ -224,7 +226,7 @@ func visitWithin(records []Record, wanted bounds, visit func(*Record) bool) (mor
 
 // Page reads one of the full pages.
 func (r *Reader) Page(number int64) (*Page, error) {
-	if page := r.cache[number]; page != nil {
+	if page := r.cache.pages[number]; page != nil {
 		return page, nil
 	}
 	data, err := r.read(number)
@@ -241,11 +243,34 @@ func (r *Reader) Page(number int64) (*Page, error) {
 	if in.Err() != nil {
 		return nil, disk.CorruptFile(r.log.files.Path(number), "has details that can't be read in page %d", number)
 	}
-	if len(r.cache) == cachedPages || r.cache == nil {
-		r.cache = map[int64]*Page{}
+	size := len(data)
+	if page.level == 0 {
+		size = cap(page.Records)*int(unsafe.Sizeof(Record{})) + len(r.decoder.texts)
 	}
-	r.cache[number] = page
+	r.cache.put(number, page, size)
 	return page, nil
+}
+
+// pageCache has a Reader's decoded pages. It keeps each source's latest beyond cachedBytes, so that a read which
+// goes through several sources in step decodes each page once.
+type pageCache struct {
+	pages  map[int64]*Page
+	latest map[Source]int64
+	// added is the size of the pages that have come since it last made room.
+	added int
+}
+
+func (c *pageCache) put(number int64, page *Page, size int) {
+	if c.pages == nil {
+		c.pages, c.latest = map[int64]*Page{}, map[Source]int64{}
+	}
+	if c.pages[number] = page; page.level == 0 {
+		c.latest[page.Source] = number
+	}
+	if c.added += size; c.added > cachedBytes {
+		maps.DeleteFunc(c.pages, func(n int64, p *Page) bool { return c.latest[p.Source] != n })
+		c.added = 0
+	}
 }
 
 func (r *Reader) read(number int64) (data []byte, err error) {

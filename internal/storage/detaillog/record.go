@@ -1,6 +1,7 @@
 package detaillog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -119,7 +120,16 @@ type Decoder struct {
 	in       entropy.Reader
 	id, text textCoder
 	texts    []byte
-	ends     []int
+	spans    [][2]span // each record's id and text, in texts
+}
+
+// keep adds a text to those of the page, unless it is the same as the last record's.
+func (d *Decoder) keep(text []byte, last span) span {
+	if bytes.Equal(text, last.in(d.texts)) {
+		return last
+	}
+	d.texts = append(d.texts, text...)
+	return span{int32(len(d.texts) - len(text)), int32(len(d.texts))}
 }
 
 // Decode appends the records to dst. Their texts are parts of one string. Any input is safe.
@@ -132,11 +142,12 @@ func (d *Decoder) Decode(dst []Record, data []byte) ([]Record, error) {
 	r.Reset(head.Rest)
 	d.id.reset()
 	d.text.reset()
-	d.texts, d.ends = d.texts[:0], d.ends[:0]
+	d.texts, d.spans = d.texts[:0], d.spans[:0]
 	all := slices.Grow(dst, count)[:len(dst)+count]
 	records := all[len(dst):]
 	var g gaps
 	var checked bool
+	var id, text span
 	for i := 0; i < count && !r.Failed; i++ {
 		var record Record
 		var gap, echo uint64
@@ -152,18 +163,16 @@ func (d *Decoder) Decode(dst []Record, data []byte) ([]Record, error) {
 		if r.TakeBool() {
 			record.UETR = takeUETR(r)
 		}
-		d.texts = append(d.texts, d.id.take(r, &echo)...)
-		d.ends = append(d.ends, len(d.texts))
-		d.texts = append(d.texts, d.text.take(r, &echo)...)
-		d.ends, records[i] = append(d.ends, len(d.texts)), record
+		id = d.keep(d.id.take(r, &echo), id)
+		text = d.keep(d.text.take(r, &echo), text)
+		d.spans, records[i] = append(d.spans, [2]span{id, text}), record
 	}
 	if count == 0 || !r.Done() {
 		return dst, wire.ErrMalformed
 	}
-	texts, start := string(d.texts), 0
-	for i := range records {
-		middle, end := d.ends[2*i], d.ends[2*i+1]
-		records[i].EndToEndID, records[i].Remittance, start = texts[start:middle], texts[middle:end], end
+	texts := string(d.texts)
+	for i, s := range d.spans {
+		records[i].EndToEndID, records[i].Remittance = texts[s[0].start:s[0].end], texts[s[1].start:s[1].end]
 	}
 	return all, nil
 }
