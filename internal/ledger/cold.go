@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -10,19 +11,51 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/told"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // Foretell looks up what a batch will need of the cold files, and puts the verdicts in its proposal (R28).
 // It is safe beside Apply. After a disk.ErrCold it can be called again.
 func (l *Ledger) Foretell(b *Batch, p *Proposal) (err error) {
-	if s := l.Summary(); s.Format >= Format7 {
-		p.Told, err = told.Gather(b, told.Sources{Home: l.Home, Keys: l.keys.Store, OldEntry: func(id entry.ID) (entry.Entry, bool, error) {
-			if int(id.Stream) >= s.View.Streams() || !s.View.MayBeCold(id.Stream, id.Number) || s.Closings.Name(id.Stream, id.Number) != id {
-				return entry.Entry{}, false, nil
-			}
-			return s.View.Get(id.Stream, id.Number)
-		}})
+	s := l.Summary()
+	if s.Format < Format7 {
+		return nil
 	}
+	held := func(id entry.ID) bool {
+		return int(id.Stream) < s.View.Streams() && s.Closings.Name(id.Stream, id.Number) == id
+	}
+	from := told.Sources{Home: l.Home, Keys: l.keys.Store, OldEntry: func(id entry.ID) (entry.Entry, bool, error) {
+		if !held(id) || !s.View.MayBeCold(id.Stream, id.Number) {
+			return entry.Entry{}, false, nil
+		}
+		return s.View.Get(id.Stream, id.Number)
+	}}
+	if l.streams.Founded < Format3 {
+		from.Opening = func(key string) (entry.ID, error) {
+			record, found, err := s.Drops.Find(new(keys.Make(entry.NewAccount(l.Home, 0), key)), l.keys.Lookup)
+			if !found || record.Code != 0 {
+				return entry.ID{}, err
+			}
+			return s.Closings.Name(l.Home, entry.Number(record.Number)), err
+		}
+	}
+	if s.Format >= Format8 {
+		from.Details = func(id entry.ID) (*entry.Details, bool, error) {
+			if id.Stream != l.Home || !held(id) {
+				return nil, false, nil
+			}
+			hold, _, err := s.View.Get(id.Stream, id.Number)
+			if err != nil || hold.Kind != entry.Hold || !hold.Extras.Detailed() {
+				return nil, false, err
+			}
+			d, err := l.details.OfOwn(s.Drops.Serial(id.Number), &hold)
+			return d, true, err
+		}
+		if from.Generation = s.Keyless.Generation; len(s.Keyless.Ranges) > 0 {
+			from.MayHaveLostKey = func(scope entry.Account) (bool, error) { return l.keys.AskedForAny(s.View, s.Keyless.Ranges, scope) }
+		}
+	}
+	p.Told, err = told.Gather(b, from)
 	return err
 }
 
@@ -45,7 +78,7 @@ func (r *commandReader) heed(c *command) {
 func (l *Ledger) namedOrTold(id entry.ID) (_ entry.Entry, spendable bool, _ error) {
 	e, spendable, err := l.Named(id)
 	if errors.Is(err, disk.ErrCold) {
-		if sent, ok := l.reader.told.Entry(id); ok {
+		if sent, ok := l.streams.Told.Entry(id); ok {
 			e, spendable = l.NamedAs(id, sent)
 			return e, spendable, nil
 		}
@@ -63,4 +96,13 @@ func (l *Ledger) settled() []entry.Number {
 		counts[l.Home] = min(counts[l.Home], horizon.Own)
 	}
 	return counts
+}
+
+// detailsNeededAt is the time by which a snapshot judges which holds may still have their details read from the disk.
+// From Format8 on none can, since a capture carries them.
+func (l *Ledger) detailsNeededAt() entry.Time {
+	if l.format.Get() >= Format8 {
+		return math.MaxInt64
+	}
+	return l.order.Reading
 }

@@ -190,7 +190,7 @@ func newLedger(c Config, names []string, table *tokens.Table) *Ledger {
 		Membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
 		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: set,
 		recovery: recovery.NewState(m, format),
-		streams:  &streams.Held{Membership: m},
+		streams:  &streams.Held{Membership: m, Founded: c.Founded},
 		ingester: &intake.Ingester{Membership: m, Format: format},
 		upkeep:   upkeep{onError: c.OnError},
 		shares:   sharesOf(c.Options.Memory),
@@ -401,7 +401,9 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	case formats.BatchesCommand:
 		l.followOwnDoubt(&c)
 		l.mu.Lock()
+		l.streams.Told = c.told
 		err = l.batches.Apply(c.batches, proposals)
+		l.streams.Told = nil
 		l.mu.Unlock()
 		l.work += memoWork(c.batches)
 	case formats.StepCommand:
@@ -423,6 +425,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		shipping.Part.In(l.parts).Diverge(index)
 		l.mu.Unlock()
 	}
+	l.countDecoded()
 	if err := cmp.Or(err, l.accounts.Err(), l.own.Unread); err != nil {
 		return nil, err
 	}

@@ -27,3 +27,12 @@ func (l *Ledger) findNamed(id entry.ID) (_ entry.Entry, spendable bool, _ error)
 	}
 	return e, spendable, err
 }
+
+// calendarBytesPerWork counts a page of the calendar, which takes about 30 µs to read, as 100 units.
+const calendarBytesPerWork = 128
+
+// countDecoded follows a command. One request to pay can look a hundred others up, each in a page of every run.
+func (l *Ledger) countDecoded() {
+	decoded := &l.own.Holds.Decoded
+	l.work, *decoded = l.work+*decoded/calendarBytesPerWork, *decoded%calendarBytesPerWork
+}

@@ -29,3 +29,26 @@ func TestARefundCountsTheBlockThatItDecodesTowardsASnapshot(t *testing.T) {
 		Want(t, "whether it brings a snapshot", o.LastSnapshot != before, row == 0)
 	}
 }
+
+func TestARefusedRequestToPayCountsItsLookUpsTowardsASnapshot(t *testing.T) {
+	o := NewFoundedOutposts(t)[Earth]
+	ask := func(payer uint32) ledger.Request {
+		return ledger.Request{Kind: entry.Ask, From: Account(Earth, 1), To: Account(Earth, payer), Amount: 1, Release: ledger.ReleaseAfter(Day), Key: o.NewKey()}
+	}
+	var others []ledger.Request
+	for i := range 1000 { // their refunds fill the page that each look-up reads
+		paid := o.Pay(Account(Earth, 3), Account(Earth, 4), 1)
+		others = append(others, ledger.Request{Kind: request.Refund, From: Account(Earth, 4), To: Account(Earth, 3), Amount: 1, Of: new(paid.ID(Earth)), Key: o.NewKey()})
+		if i%50 == 25 {
+			Want(t, "a request", o.Request(ask(2)).Outcome, ledger.Accepted)
+		}
+	}
+	o.Submit(&ledger.Batch{Requests: others})
+	o.UntilSnapshot()
+	before := o.LastSnapshot
+	for _, answer := range o.Submit(&ledger.Batch{Requests: []ledger.Request{ask(2), ask(2), ask(2)}}) {
+		Want(t, "why one more is refused", answer.Reason, request.TooManyRequests)
+	}
+	o.Tick(time.Second)
+	Want(t, "whether it brings a snapshot", o.LastSnapshot != before, true)
+}

@@ -117,7 +117,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	encodeParts, thawParts := l.parts.Freeze()
 	dated := l.releaser.Checkpoint()
 	keyLog, trail := *l.batches.KeyLog, l.overseer.Trail
-	syncDetails := l.details.Log.Checkpoint(l.order.Reading)
+	syncDetails := l.details.Log.Checkpoint(l.detailsNeededAt())
 	l.mu.Unlock()
 
 	began := l.clock.now()

@@ -22,7 +22,8 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Accounts, s.Summary = l.accounts.Len(), l.adviser.Summary()
 	s.HeldAtPromise, s.Excused, s.Unguarded = st.HeldAtPromise, st.Excused, l.keys.Unguarded()
 	s.Revoked, s.Tallies, s.AwaitsRuling = st.Revoked, st.RevokedAt, st.AwaitsRuling()
-	s.Remaking = st.Tail != nil
+	s.Remaking, s.Drops = st.Tail != nil, l.keys.Drops
+	s.Keyless.Ranges, s.Keyless.Generation = l.keys.Keyless.Ranges, l.keys.Keyless.Generation
 	s.Running, s.Doubts = l.order.Running, *l.streams.Doubts
 	s.Credit, s.TermsBytes = *l.clearer.State, l.own.Holds.Bytes()+l.own.Manager.Bytes()
 	s.Roster, s.Dropped = *l.Roster, len(l.keys.Drops) > 0

@@ -36,7 +36,15 @@ func (s *payments) RequestPayment(ctx context.Context, in *api.PaymentRequest) (
 		return nil, malformed("an account can't ask itself for money")
 	}
 	r.Kind, r.Release = entry.Ask, ledger.ReleaseAfter(wait)
-	return s.submitSequel(ctx, apiconnect.LedgerRequestPaymentProcedure, in, 0, r)
+	took, err := scan(ctx, s.reading, func(l *ledger.Queries) (time.Duration, error) {
+		began := time.Now()
+		_, err := l.Floods(r.From, r.To)
+		return time.Since(began), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.submitSequel(ctx, apiconnect.LedgerRequestPaymentProcedure, in, took, r)
 }
 
 func (s *payments) PayRequest(ctx context.Context, in *api.RequestAnswer) (*api.Answer, error) {

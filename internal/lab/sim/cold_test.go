@@ -12,7 +12,6 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -463,8 +462,7 @@ func TestACaptureForAnAccountFromBeforeARestoreNeedsNoColdData(t *testing.T) {
 	w.Require(stops == 0, "the replica closed %d times", stops)
 }
 
-// A capture asks which restore its payee was opened after, which reads that outpost's stream. No verdict covers that.
-func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t *testing.T) {
+func TestACaptureForAnAccountOpenedAfterARestoreReadsNoColdFile(t *testing.T) {
 	longtest.Slow(t)
 	w := restoredFromVault(t, 7)
 	w.Converge()
@@ -474,7 +472,7 @@ func TestKnownIssueACaptureForARestoredOutpostStopsAReplicaThatLacksItsStream(t 
 		w.age(Far, batches)
 	}
 	stops := w.stopsToCapture(payee)
-	knowntest.ExpectFailure(t, stops == 0, "the replica closed %d times", stops)
+	w.Require(stops == 0, "the replica closed %d times", stops)
 }
 
 // stopsToCapture counts how often a replica that lacks the history closes for a capture.

@@ -126,7 +126,7 @@ func NewWorld(t testing.TB, sim *loop.Sim, net *network.Network) *World {
 		Ledger: ledger.Options{
 			SnapshotWork: 20_000,
 			BacklogSpan:  100,
-			Store:        streamstore.Options{RunBlocks: 2, SegmentRuns: 2, ParkFileBytes: 8 << 10, CacheBlocks: 8},
+			Store:        streamstore.Options{RunBlocks: 2, SegmentRuns: 2, ParkFileBytes: 8 << 10, CacheBlocks: 8, Strict: true},
 			Keys:         keys.Options{MemtableKeys: 256},
 			TokenBytes:   64,
 			History:      history.Options{PointEvery: 256, BalancesEvery: 1024, SampleEvery: 1024},

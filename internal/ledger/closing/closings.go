@@ -155,6 +155,16 @@ func (l Closings) Opener(stream entry.Outpost, n entry.Number) (int, Cut) {
 	return -1, Cut{}
 }
 
+// OpenerAt is Opener's index for a stream's entry with that stamp, unless the entry is a cover. It spares reading the stream.
+func (l Closings) OpenerAt(stream entry.Outpost, stamp entry.Stamp) int {
+	for i := len(l) - 1; i >= 0; i-- {
+		if cut, ok := l[i].Cut(stream); ok && (stamp > cut.Floor || cut.InPlace && stamp > cut.OpensAfter) {
+			return i
+		}
+	}
+	return -1
+}
+
 // Reopened reports whether an account with that opening stamp has the number of a lost one, which a stream's entry n had named.
 // A lead or a fast clock can hide that from the stamps, so this also asks whether a closing lies between the entry and the opening.
 func (l Closings) Reopened(id entry.Account, opened entry.Stamp, stream entry.Outpost, n entry.Number, named entry.Stamp) bool {

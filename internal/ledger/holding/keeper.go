@@ -15,6 +15,8 @@ type Keeper struct {
 	Home     entry.Outpost
 	Accounts *money.Accounts
 	Dated    *dating.State
+	// Decoded counts the bytes of the calendar that commands have gone through since the ledger last added them to its work.
+	Decoded int
 }
 
 // Book follows own entry n. It comes before the accounts' booking, so that a capture spends what it frees.

@@ -31,14 +31,15 @@ func pairOf(from, to entry.Account) entry.Account {
 // Ask drafts the entry of a new request to pay.
 func (r Records) Ask(q *request.Request, now entry.Time) (_ entry.Entry, refusal request.Reason, _ error) {
 	until, refusal := q.Release.From(now)
-	flooded, err := r.floods(q.From, q.To, now)
+	flooded, err := r.Floods(q.From, q.To, now)
 	if flooded {
 		refusal = cmp.Or(refusal, request.TooManyRequests)
 	}
 	return entry.Entry{Kind: entry.Ask, From: q.From, To: q.To, Memo: q.Memo, Extras: entry.Extra{Sum: q.Amount, Until: until}.Pack()}, refusal, err
 }
 
-func (r Records) floods(from, to entry.Account, now entry.Time) (bool, error) {
+// Floods reports whether an own account has too many requests to pay with another to make one more.
+func (r Records) Floods(from, to entry.Account, now entry.Time) (bool, error) {
 	var counted []entry.Number
 	for record, err := range r.unexpired(byPair, pairOf(from, to), now, calendar.Place{}) {
 		if err != nil {
@@ -50,16 +51,17 @@ func (r Records) floods(from, to entry.Account, now entry.Time) (bool, error) {
 	if len(counted) >= MostRequests {
 		return true, nil
 	}
-	list, unpaid := answers, len(counted)
+	list, unpaid := answers, 0
 	if to.Home() == from.Home() {
 		list = sequels
 	}
-	for i := 0; i < len(counted) && unpaid >= MostUnpaid; i++ {
+	// The newest are the likeliest to be unpaid, so a refusal takes few look-ups.
+	for i := len(counted) - 1; unpaid < MostUnpaid && unpaid+i+1 >= MostUnpaid; i-- {
 		paid := false
 		if err := r.naming(list, r.Closings.Name(from.Home(), counted[i]), func(answer *calendar.Record, _ entry.ID) { paid = paid || answer.Amount > 0 }); err != nil {
 			return false, err
-		} else if paid {
-			unpaid--
+		} else if !paid {
+			unpaid++
 		}
 	}
 	return unpaid >= MostUnpaid, nil

@@ -1,10 +1,14 @@
 package keying
 
 import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // A cancelled key has a refusal with no fields, which every request under that key replays. Unlike other
@@ -50,9 +54,20 @@ const mostKeylessCredits = 64
 
 // mayHaveLostKey reports whether an entry that an account asked for may have lost its key. It needs the read lock.
 func (ix *Index) mayHaveLostKey(scope entry.Account) (bool, error) {
+	may, err := ix.AskedForAny(ix.Streams.View, ix.Keyless.Ranges, scope)
+	if errors.Is(err, disk.ErrCold) {
+		if may, told := ix.Streams.Told.MayHaveLostKey(scope, ix.Keyless.Generation); told {
+			return may, nil
+		}
+	}
+	return may, err
+}
+
+// AskedForAny reports whether an account may have asked for an own entry in some ranges. It needs no lock.
+func (ix *Index) AskedForAny(view *streamstore.View, ranges []entry.Range, scope entry.Account) (bool, error) {
 	credits := 0
-	for _, numbers := range ix.Keyless.Ranges {
-		for p, err := range ix.Streams.View.Postings(ix.Home, scope, numbers, false) {
+	for _, numbers := range ranges {
+		for p, err := range view.Postings(ix.Home, scope, numbers, false) {
 			if credits++; err != nil || ix.mayHaveAskedFor(scope, &p.Entry) || credits > mostKeylessCredits {
 				return true, err
 			}

@@ -87,6 +87,9 @@ func (ba *Applier) claimKey(b *request.LoggedBatch) (request.Answer, error) {
 		return request.Answer{}, nil
 	}
 	ba.Own.Flush()
+	if opening, err := ba.namesOpening(*k.former); opening || err != nil {
+		return request.Answer{}, err
+	}
 	if own, err := ba.formerUse(*k.former); err != nil || own.Reason == request.KeyReused || !b.AnyPayer || b.Bank.ID != 0 {
 		return own, err
 	}
@@ -121,7 +124,16 @@ func (ba *Applier) preferPaid(b *request.LoggedBatch, reused request.Answer) (re
 	return reused, nil
 }
 
-// formerBatch gives KeyReused unless a record in the outpost's scope is an opening's.
+// namesOpening reports whether a record in the outpost's scope is that of an account's opening. Only formats 1 and 2 put any other entry there.
+func (ba *Applier) namesOpening(former keys.Record) (bool, error) {
+	if former.Code != 0 || ba.Streams.Founded >= formats.V3 {
+		return former.Code == 0, nil
+	}
+	e, _, err := ba.Find(ba.Recovery.Closings.Name(ba.Streams.Home, entry.Number(former.Number)))
+	return e.Kind == entry.Open, err
+}
+
+// formerBatch gives KeyReused unless a record in the outpost's scope is an opening's refusal.
 func (ba *Applier) formerBatch(b *request.LoggedBatch, former keys.Record) (request.Answer, error) {
 	switch request.Reason(former.Code) {
 	case request.AccountExists, request.DepositLimit, request.NoAccountNumbers:
@@ -129,10 +141,6 @@ func (ba *Applier) formerBatch(b *request.LoggedBatch, former keys.Record) (requ
 	case request.OutpostLeaving:
 		if ba.Format.Get() >= formats.V6 {
 			return request.Answer{}, nil
-		}
-	case 0:
-		if e, _, err := ba.Streams.View.Get(ba.Streams.Home, entry.Number(former.Number)); err != nil || e.Kind == entry.Open {
-			return request.Answer{}, err
 		}
 	}
 	return ba.Keys.Reused(b.Rows[0].From, new(b.KeyOf(entry.NewAccount(ba.Keys.Home, 0))), former)

@@ -80,7 +80,7 @@ func (ba *Applier) Apply(batches []request.LoggedBatch, proposals request.Propos
 			}
 			continue
 		}
-		if err := ba.answerBatch(t.batch); err != nil {
+		if err := ba.withoutColdFiles(func() error { return ba.answerBatch(t.batch) }); err != nil {
 			return err
 		}
 		ba.Keys.Answered(t.answers)

@@ -2,7 +2,9 @@ package paying
 
 import (
 	"cmp"
+	"errors"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/ledger/request"
@@ -28,5 +30,11 @@ func (ba *Applier) detailsOf(r *request.Request) (*entry.Details, error) {
 		return nil, err
 	}
 	*ba.Work += lookUpWork
-	return ba.Own.Details.OfOwn(ba.Keys.Drops.Serial(r.Of.Number), &hold)
+	d, err := ba.Own.Details.OfOwn(ba.Keys.Drops.Serial(r.Of.Number), &hold)
+	if errors.Is(err, disk.ErrCold) {
+		if d, told := ba.Streams.Told.Details(*r.Of); told {
+			return d, nil
+		}
+	}
+	return d, err
 }

@@ -8,42 +8,50 @@ import (
 
 // openedAfter reports whether an account was opened after an own entry named it. It has then got the number of one that a restore lost.
 // A lead or a fast clock can hide that from the stamps, so this also asks whether a closing lies between the two.
-func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp) (bool, error) {
+// n is that entry's number, or 0 if the caller doesn't know it.
+func (ba *Applier) openedAfter(payee entry.Account, named entry.Stamp, n entry.Number) (bool, error) {
 	opened, home, closings := ba.Accounts.Known(payee).Opened, ba.Streams.Home, ba.Recovery.Closings
 	if opened > named || closings.Current(payee.Home()) == 0 || payee.Home() == home || ba.Format.Get() < formats.V6 {
 		return opened > named, nil
 	}
-	if ba.Format.Get() >= formats.V7 && predates(closings, payee.Home(), opened) { // its opening is likely to be cold (R28)
-		return false, nil
-	}
-	opening, err := ba.countAt(payee.Home(), opened)
-	restore, _ := closings.Opener(payee.Home(), opening)
+	restore, err := ba.restoreBefore(payee.Home(), opened)
 	if err != nil || restore < 0 {
 		return false, err
 	}
 	ba.Own.Flush()
-	n, err := ba.countAt(home, named)
+	ownRestore, err := ba.restoreBefore(home, named)
 	if err != nil {
 		return false, err
 	}
-	ownRestore, ownCut := closings.Opener(home, n)
+	var ownCut closing.Cut
+	if ownRestore >= restore {
+		ownCut, _ = closings[ownRestore].Cut(home)
+		if _, lostToo := closings[restore].Cut(home); !lostToo || ownCut.Remade == 0 && ba.Format.Get() >= formats.V8 {
+			return false, nil
+		}
+	} else if last, known := ba.Recovery.NeededUpTo(&closings[restore]); known {
+		return named <= last, nil
+	}
+	if n == 0 {
+		if n, err = ba.countAt(home, named); err != nil {
+			return false, err
+		}
+	}
 	if ownRestore < restore { // once it had promised that closing's ballot, it named no account that could be lost
 		return n <= closings[restore].Needs[home].Count, nil
-	}
-	if _, lostToo := closings[restore].Cut(home); !lostToo {
-		return false, nil
 	}
 	return ba.mayBeFromTail(n, ownCut)
 }
 
-// predates reports whether a stamp is too low for any entry that a stream has made since one of its restores.
-func predates(closings closing.Closings, stream entry.Outpost, stamp entry.Stamp) bool {
-	for i := range closings {
-		if cut, ok := closings[i].Cut(stream); ok && (stamp > cut.Floor || cut.InPlace && stamp > cut.OpensAfter) {
-			return false
-		}
+// restoreBefore gives the index of the closing that opened the incarnation of a stream's entry with that stamp, or -1.
+func (ba *Applier) restoreBefore(stream entry.Outpost, stamp entry.Stamp) (int, error) {
+	closings, format := ba.Recovery.Closings, ba.Format.Get()
+	if i := closings.OpenerAt(stream, stamp); format >= formats.V8 || format == formats.V7 && i < 0 {
+		return i, nil
 	}
-	return true
+	n, err := ba.countAt(stream, stamp)
+	i, _ := closings.Opener(stream, n)
+	return i, err
 }
 
 // mayBeFromTail reports whether own entry n may be one that a cut's incarnation made again. Unless a record says that they had

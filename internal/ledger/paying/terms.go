@@ -92,7 +92,7 @@ func (ba *Applier) checkPayee(r request.Logged) request.Reason {
 }
 
 func (ba *Applier) records() holding.Records {
-	return holding.Records{Calendar: ba.Own.Releaser.Calendar(), Held: ba.Streams.View, Closings: ba.Recovery.Closings}
+	return holding.Records{Calendar: ba.Own.Releaser.Calendar().Counting(&ba.Own.Holds.Decoded), Held: ba.Streams.View, Closings: ba.Recovery.Closings}
 }
 
 // draft gives the entry that a request asks for, without its stamp and its date.
@@ -123,7 +123,7 @@ func (ba *Applier) draft(r *request.Request) (e entry.Entry, refusal request.Rea
 			e, refusal = holding.End(r, &named, earlier, now)
 		}
 		if err == nil && refusal == 0 && r.Kind == request.Capture && ba.Accounts.Known(r.To) != nil {
-			if reused, err := ba.openedAfter(r.To, named.Stamp); reused || err != nil {
+			if reused, err := ba.openedAfter(r.To, named.Stamp, r.Of.Number); reused || err != nil {
 				return e, request.UnknownPayee, err
 			}
 		}
@@ -188,7 +188,7 @@ func (ba *Applier) mayStillPay(failure *error) func(entry.Account, entry.Stamp) 
 		if !ba.knownForGood(payee) {
 			return false
 		}
-		reused, err := ba.openedAfter(payee, named)
+		reused, err := ba.openedAfter(payee, named, 0)
 		*failure = err
 		return !reused && err == nil
 	}

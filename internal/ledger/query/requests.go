@@ -92,6 +92,12 @@ func (qs *Queries) withoutAnswer(ask *Row) (RequestState, error) {
 	return RequestOpen, nil
 }
 
+// Floods makes the look-ups that decide whether an own account may send another one more request to pay.
+func (qs *Queries) Floods(from, to entry.Account) (bool, error) {
+	at := qs.current()
+	return at.records().Floods(from, to, at.reading)
+}
+
 // RequestPage is a page of requests to pay. Outcomes and Senders, which are the names of the accounts that ask, have an element for each row.
 type RequestPage struct {
 	Page

@@ -72,6 +72,13 @@ type Summary struct {
 	Rank                   uint64
 	// Remaking says that a last disk's newest entries have yet to be made again, so that Reading says nothing of what was accepted before it.
 	Remaking bool
+	// Drops leads from keys' records to the own entries.
+	Drops recovery.Drops
+	// Keyless has the numbers of the own entries that have lost their keys, and a count that rises when those change.
+	Keyless struct {
+		Ranges     []entry.Range
+		Generation uint64
+	}
 	// Unguarded is the most entries that have lost their keys, and must be indexed before the outpost takes payments.
 	Unguarded entry.Number
 	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.

@@ -39,6 +39,24 @@ type State struct {
 	Reopened ReopenedAccounts `json:",omitzero"`
 	TailState
 	revoking.Tallies
+	// Needed has an item for each closing since Format8 that this outpost has outlived.
+	Needed []Needed `json:",omitempty"`
+}
+
+// Needed is the stamp of the last own entry that a closing needs. Commands compare stamps with it, since that entry may be cold (R28).
+type Needed struct {
+	Closing uint64
+	Stamp   entry.Stamp
+}
+
+// NeededUpTo gives that stamp, if it is known.
+func (s *State) NeededUpTo(c *closing.Closing) (_ entry.Stamp, known bool) {
+	for _, n := range s.Needed {
+		if n.Closing == c.ID {
+			return n.Stamp, true
+		}
+	}
+	return 0, false
 }
 
 // LifeState is the part of the recovery state that a restore starts afresh.

@@ -150,6 +150,13 @@ func (rc *Restorer) learn(m *closing.Move) error {
 		rc.leaveRoom() // or all that it must show again might not become final before its clock has passed the floor
 		rc.ReopenUnclaimed()
 	}
+	if survivor && rc.Format.Get() >= formats.V8 {
+		last, _, err := rc.Streams.View.Get(rc.Home, min(c.Needs[rc.Home].Count, rc.Streams.OwnCount()))
+		if err != nil {
+			return err
+		}
+		s.Needed = append(slices.Clip(s.Needed), recovery.Needed{Closing: c.ID, Stamp: last.Stamp})
+	}
 	rc.Adviser.FollowCovers(c)
 	s.Closing.Learn(c, rc.Home)
 	s.HeldAtPromise = nil

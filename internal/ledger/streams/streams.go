@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/spendable"
+	"meridian.example/meridian/internal/ledger/told"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -32,6 +33,10 @@ type Held struct {
 	Spendable *spendable.Record
 	// CommonFormat is the newest format that every outpost is known to read. It only rises.
 	CommonFormat formats.Format
+	// Founded is the format that every outpost has read since the genesis, or 0.
+	Founded formats.Format
+	// Told has the leader's verdicts on cold data while a command of batches is applied, and is otherwise nil.
+	Told *told.Verdicts
 	// LinkCursor is the links' hint of how far they have sent.
 	LinkCursor []byte
 	unreadable []streamstore.Unreadable

@@ -168,7 +168,7 @@ func (c *Calendar) Install(f Filed) {
 			c.retired.add(r.file) // a View may still read it, so the garbage collector closes it
 		}
 	}
-	c.View = View{f.runs, slices.Clone(c.fresh[f.fresh:])}
+	c.View = View{runs: f.runs, fresh: slices.Clone(c.fresh[f.fresh:])}
 }
 
 // Cut removes each stream's records whose stamps are above upTo. Later records may have such stamps again.

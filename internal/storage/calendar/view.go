@@ -20,6 +20,14 @@ type View struct {
 	runs []*run
 	// fresh has the records that are in no run yet, as they came. It is only appended to.
 	fresh []Record
+	// decoded, if set, counts the bytes that Scan goes through.
+	decoded *int
+}
+
+// Counting gives a View for one goroutine, whose scans add the bytes that they go through to a count.
+func (v View) Counting(decoded *int) View {
+	v.decoded = decoded
+	return v
 }
 
 // Query asks for the records of a list after one place, and up to another.
@@ -55,7 +63,10 @@ func (v View) Scan(q Query) iter.Seq2[*Record, error] {
 				fresh = append(fresh, v.fresh[i])
 			}
 		}
-		m := merge{query: &q}
+		m := merge{query: &q, decoded: len(v.fresh)} // passing a fresh record over costs about as much as decoding a byte
+		if v.decoded != nil {
+			defer func() { *v.decoded += m.decoded }()
+		}
 		for _, r := range append(slices.Clip(v.runs), sortedRun(fresh)) {
 			m.include(r, q.pagesOf(r))
 		}
@@ -77,6 +88,7 @@ type merge struct {
 	query   *Query // or nil for every record
 	last    Record
 	buf     []byte
+	decoded int
 }
 
 type cursor struct {
@@ -104,7 +116,7 @@ func (m *merge) next() (_ *Record, err error) {
 				if c.space, err = c.run.read(&c.pages[0], m.query, c.space[:0], &m.buf); err != nil {
 					return nil, err
 				}
-				c.left = c.space
+				c.left, m.decoded = c.space, m.decoded+len(c.pages[0].data)+int(c.pages[0].span.Size)
 			}
 			if len(c.left) > 0 && (least == nil || compare(c.left[0], least.left[0]) < 0) {
 				least = c

@@ -1,9 +1,12 @@
 package streamstore
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore/record"
@@ -35,6 +38,35 @@ func (c *Checkpoint) Settle(counts []entry.Number) {
 			}
 		}
 	}
+	if c.store.strict != nil {
+		c.store.strict.cold.Store(new(c.cold))
+	}
+}
+
+// ErrRefused is the disk.ErrCold of a read that RefuseCold has stopped.
+var ErrRefused = fmt.Errorf("%w, or so a test pretends", disk.ErrCold)
+
+// strictness is what a store with Options.Strict needs.
+type strictness struct {
+	refusing atomic.Bool
+	// cold is that of the last checkpoint.
+	cold atomic.Pointer[map[*record.File]bool]
+}
+
+// Strict is that of the options.
+func (s *Store) Strict() bool { return s.strict != nil }
+
+// RefuseCold sets whether reads of cold segments fail, even if their bytes are here. The store must be Strict.
+func (s *Store) RefuseCold(refuse bool) { s.strict.refusing.Store(refuse) }
+
+// refuse gives ErrRefused if block k may not be read now.
+func (v *state) refuse(k uint64) error {
+	if s := v.store.strict; s != nil && s.refusing.Load() && k < v.sealed.blocks {
+		if cold := s.cold.Load(); cold != nil && (*cold)[v.fileOf(k)] {
+			return ErrRefused
+		}
+	}
+	return nil
 }
 
 type blocksBetween struct{ from, to uint64 }

@@ -60,6 +60,9 @@ func (q *search) add(s entry.Outpost, within entry.Range) iter.Seq2[Posting, err
 		return func(func(Posting, error) bool) {}
 	}
 	st := &streamSearch{search: q, state: q.view.streams[s], within: within}
+	if err := st.refuse(block.Of(within.First)); err != nil {
+		return func(yield func(Posting, error) bool) { yield(Posting{}, err) }
+	}
 	st.blocks = st.findBlocks(q.account, within, q.newestFirst)
 	q.streams = append(q.streams, st)
 	return func(yield func(Posting, error) bool) {

@@ -42,6 +42,9 @@ func (v *state) readInto(k uint64, s *scratch) ([]entry.Entry, error) {
 // read gives block k, or the tail. Unless the entries are shared, they overwrite space, or new
 // memory if that is too small.
 func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared bool, err error) {
+	if err := v.refuse(k); err != nil {
+		return nil, false, err
+	}
 	switch entries, packed := v.inMemory(k, func(p entry.Packed) { space = p.Unpack(slices.Grow(space[:0], block.Size)) }); {
 	case entries != nil:
 		return entries, true, nil
@@ -104,6 +107,9 @@ func (v *state) mentions(k uint64, a entry.Account, from entry.Number) ([]block.
 // one gives held entry n. It doesn't fill the cache.
 func (v *state) one(n entry.Number, s *scratch) (e entry.Entry, _ error) {
 	k := block.Of(n)
+	if err := v.refuse(k); err != nil {
+		return e, err
+	}
 	index := int(n - firstOf(k))
 	switch entries, packed := v.inMemory(k, func(p entry.Packed) {
 		_, p = p.Cut(index)

@@ -35,6 +35,9 @@ func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 // countIn is how many entries of block k are stamped at or below stamp. Gauges and advices ask about the same few
 // blocks again and again, while a catch-up flushes the decoded ones. So the stamps of those blocks have their own cache.
 func (v *state) countIn(k uint64, stamp entry.Stamp) (int, error) {
+	if err := v.refuse(k); err != nil {
+		return 0, err
+	}
 	stamps, kept := v.store.stamps.get(v.key(k))
 	if !kept || k >= v.sealed.blocks {
 		entries, err := v.entries(k)

@@ -55,6 +55,8 @@ type Options struct {
 	// many such runs share a file. Both are at most 64, which is the default.
 	// A store keeps the values that it was created with.
 	RunBlocks, SegmentRuns int
+	// Strict makes RefuseCold work. It is for the simulator, where no reader runs beside a command.
+	Strict bool
 	// ParkFileBytes is the size at which parked pieces move on to a new file.
 	ParkFileBytes int64
 	// CacheBlocks is how many decoded blocks are cached, at 288 KiB each. Fewer fit if their
@@ -76,6 +78,7 @@ type Store struct {
 	level    bool
 	readable *Readable
 	writable block.Format
+	strict   *strictness // or nil
 
 	files       *directory
 	streams     []*stream
@@ -165,6 +168,9 @@ func newStore(files *directory, o Options) *Store {
 		stamps:       newCache(o.Memory.Share(memory.Stamps), 1, func(stamps []entry.Stamp) int { return 8 * len(stamps) }),
 		storedModels: newCache(o.Memory.Share(memory.StoredModels), 1, (*model).size),
 		training:     training{share: o.Memory.Share(memory.Trainer), trained: o.Memory.Share(memory.NewModels)},
+	}
+	if o.Strict {
+		s.strict = new(strictness)
 	}
 	s.decoded.onEvict, s.decoded.limit = s.recycler.evict, cmp.Or(o.CacheBlocks*blockBytes, s.decoded.limit)
 	if s.parallel == nil {
