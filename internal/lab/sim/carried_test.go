@@ -42,6 +42,7 @@ func oldWorld(t *testing.T, salt string) *World {
 	w.AddVaults()
 	w.stopped = 1 << Third
 	w.Heal()
+	w.Converge() // a leader that has only just been elected turns payments away
 	for batch := range carriedEntries / block.Size {
 		for _, home := range []entry.Outpost{Near, Far} {
 			b := w.Bulk(home, block.Size)
