@@ -94,3 +94,19 @@ func TestLimitACutAtTheEndOfARowLooksWhole(t *testing.T) {
 	got, _ := read(plain[:strings.LastIndex(plain, "7,")])
 	knowntest.Limit(t, len(got) == 1, "%d rows are read from a file that has one left", len(got))
 }
+
+func TestNoCutMendsAnAmountThatACommaSplits(t *testing.T) {
+	for _, more := range []string{"", ",memo"} {
+		for _, amount := range []string{"1,350.00", "1,350,000.00", "310,50"} {
+			start := "reference,from,to,amount" + more + "\nb,mars:1,mars:3,"
+			for end := range len(amount) + 1 {
+				if got, _ := read(start + amount[:end]); got != nil {
+					t.Errorf("%q pays %v", start+amount[:end], sum(got))
+				}
+			}
+		}
+	}
+	if got, err := read(headings + "b,mars:1,mars:3,13.00,"); len(got) != 1 {
+		t.Errorf("a whole amount before an empty memo gives %v", err)
+	}
+}

@@ -30,6 +30,9 @@ func (t *textTable) cutShort(r *record, line string) {
 	if strings.HasSuffix(line, `"`) && len(r.cells) >= len(t.names) { // its last cell is closed
 		return
 	}
+	if t.Separator == ',' && last > 0 && last-1 == t.places[t.amount] && r.cells[last] == "" && beforeComma.MatchString(r.cells[last-1]) && t.unquoted(line, r.cells[last-1], "") {
+		r.doubt = errCutShort // 1, may be the start of 1,350.00
+	}
 	r.unknown = map[int]error{}
 	for place := last; place < len(t.names); place++ {
 		switch column := slices.Index(t.places, place); {
