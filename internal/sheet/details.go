@@ -31,8 +31,10 @@ func (p *Payment) readDetails(uetr, id, remittance string) (err error) {
 	if d.UETR, err = entry.ParseUETR(uetr); err != nil {
 		return fmt.Errorf("uetr is %.40q, but %w", uetr, err)
 	}
-	if shortened.MatchString(id) {
-		return fmt.Errorf("end_to_end_id %q looks like a number that a spreadsheet has shortened, which the payee could not match; format the column as text, and enter it again", id)
+	for i, cell := range [...]string{id, remittance} {
+		if shortened.MatchString(cell) {
+			return fmt.Errorf("%s %q looks like a number that a spreadsheet has shortened, which the payee could not match; format the column as text, and enter it again", textDetails[i], cell)
+		}
 	}
 	var badID, badText error
 	d.EndToEndID, badID = p.readText(id)
@@ -41,8 +43,48 @@ func (p *Payment) readDetails(uetr, id, remittance string) (err error) {
 	return cmp.Or(badID, badText, p.Details.Check())
 }
 
-// readText undoes MemoCell, in the rows that may have been written with it.
+// textDetails are the columns whose cells the payee gets as they are.
+var textDetails = [...]string{"end_to_end_id", "remittance"}
+
+// cutDetails watches those columns for numbers that have lost their last digits.
+type cutDetails [len(textDetails)]struct {
+	rows  Problems
+	zeros int
+	whole bool
+}
+
+// leastZeros end a true number, or several, about once in a thousand times. Unlike a reference, the payee's number can't be changed to get past the check.
+const leastZeros = 3
+
+func (c *cutDetails) note(row int, cells []string) {
+	for i, cell := range cells {
+		if column := &c[i]; !column.whole {
+			switch lost := lostDigits(strings.TrimLeft(cell, "0")); {
+			case lost == "":
+			case strings.Trim(lost, "0") != "":
+				column.whole = true
+			default:
+				column.zeros += len(lost)
+				column.rows.Add(row, fmt.Errorf("%s %q looks like a number that a spreadsheet has cut to %d digits, which the payee could not match; "+
+					"format the column as text, and enter it again. If it is right, put an apostrophe before it", textDetails[i], cell, keptDigits))
+			}
+		}
+	}
+}
+
+func (c *cutDetails) report(problems *Problems) {
+	for _, column := range c {
+		if problems.Count == 0 && !column.whole && column.zeros >= leastZeros {
+			*problems = column.rows
+		}
+	}
+}
+
+// readText undoes MemoCell, in the rows that may have been written with it. It drops the apostrophe that marks a long number as text.
 func (p *Payment) readText(cell string) (string, error) {
+	if number, marked := strings.CutPrefix(cell, "'"); marked && lostDigits(number) != "" {
+		return number, nil
+	}
 	if p.OriginalKey != "" {
 		return originalMemo(cell)
 	}

@@ -35,3 +35,28 @@ func TestASheetsDetails(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersThatASpreadsheetHasRewrittenReachNoPayee(t *testing.T) {
+	read := func(column string, cells ...string) ([]Payment, error) {
+		text := "reference,from,to,amount," + column + "\n"
+		for i, cell := range cells {
+			text += "r" + string(rune('a'+i)) + ",mars:1,mars:2,1.00," + cell + "\n"
+		}
+		payments, _, err := Payments(strings.NewReader(text), network.Reference(), Options{})
+		return payments, err
+	}
+	for _, column := range []string{"end_to_end_id", "remittance"} {
+		for _, cells := range [][]string{{"8.17264E+20"}, {"202701150000004000", "inv-1"}, {"2027011500000040", "2027011500000050", "2027011500000060"}} {
+			if _, err := read(column, cells...); err == nil || !strings.Contains(err.Error(), "row 2: "+column) {
+				t.Errorf("%s %q: got %v", column, cells, err)
+			}
+		}
+		// One number in ten ends in a zero, one whole number shows that the others are whole, and an apostrophe marks text.
+		for _, cells := range [][]string{{"2027011500000040"}, {"202701150000004000", "202701150000004728"}, {"'202701150000004000"}} {
+			got, err := read(column, cells...)
+			if err != nil || got[0].Details.EndToEndID+got[0].Details.Remittance != strings.TrimPrefix(cells[0], "'") {
+				t.Errorf("%s %q: got %+v, %v", column, cells, got, err)
+			}
+		}
+	}
+}

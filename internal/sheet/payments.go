@@ -74,6 +74,7 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]Payment, error) {
 	payments := make([]Payment, 0, t.expected)
 	t.onOldDate = func(why error) { payments[len(payments)-1].OldDate = why }
+	var cut cutDetails
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		p, err := readPayment(n, cells)
 		if err != nil {
@@ -82,6 +83,7 @@ func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]P
 		if release != 0 && p.Release != 0 && p.Release != release {
 			return 0, errors.New("its release_at is not the time that --release-at gives every row")
 		}
+		cut.note(row, cells[9:11])
 		p.Row, p.Release = row, cmp.Or(p.Release, release)
 		payments, t.extras.payer = append(payments, p), p.From
 		return p.Amount, nil
@@ -91,6 +93,7 @@ func readPayments(t *table, n *network.Network, release ledger.ReleaseTime) ([]P
 	if problems.Count == 0 {
 		checkLongNumbers(payments, problems)
 	}
+	cut.report(problems)
 	switch {
 	case problems.Count > 0:
 		return nil, problems

@@ -97,16 +97,23 @@ func checkRepeats(payments []Payment, problems *Problems) {
 	}
 }
 
+// lostDigits gives the digits of a number that a spreadsheet would not keep, or "" for any other text.
+func lostDigits(text string) string {
+	if len(text) <= keptDigits || !words.Digits(text) {
+		return ""
+	}
+	return text[keptDigits:]
+}
+
 // checkLongNumbers finds references that have lost their last digits. One long
 // number may well end in 0, but a spreadsheet does it to all of them.
 func checkLongNumbers(payments []Payment, problems *Problems) {
 	var cut Problems
 	for i := range payments {
 		p := &payments[i]
-		if len(p.Identity) <= keptDigits || !words.Digits(p.Identity) {
+		if lost := lostDigits(p.Identity); lost == "" {
 			continue
-		}
-		if strings.Trim(p.Identity[keptDigits:], "0") != "" {
+		} else if strings.Trim(lost, "0") != "" {
 			return
 		}
 		cut.Add(p.Row, fmt.Errorf("the reference %q looks like a number that a spreadsheet has cut to %d digits, and could be paid twice. %s", p.Reference, keptDigits, asText))
