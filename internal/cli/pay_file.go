@@ -35,7 +35,7 @@ type sheetFlags struct {
 	RunName           string       `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
 	DryRun            bool         `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
 	Atomic            bool         `help:"Pay every row or none: up to 10,000, with payers at one outpost."`
-	RetryRefused      bool         `help:"Try rows again that were refused before. Those that have been edited are tried anyway."`
+	RetryRefused      bool         `help:"Try rows again that were refused before. Those that have been edited are tried anyway, unless they have a UETR."`
 	AllowDuplicateRef []string     `placeholder:"REF" help:"Pay the rows with these references although they repeat a payment. --allow-duplicate says so of every row."`
 	Results           string       `placeholder:"FILE" help:"Write each row's status, id and key to this CSV file, which 'verify --receipts' reads."`
 	Report            string       `placeholder:"FILE" help:"Answer a pain.001 file with a pain.002, which has each payment's status, in this file."`

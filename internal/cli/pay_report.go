@@ -170,7 +170,7 @@ func (r *runReport) verdict(stuck error) error {
 		}
 		return err
 	case r.Refused > 0:
-		return fmt.Errorf("%d of %d rows are refused. Fix them and run the same command again, with --retry-refused if the fix was outside the sheet, such as a deposit", r.Refused, r.Rows)
+		return fmt.Errorf("%d of %d rows are refused. Fix them and run the same command again, with --retry-refused if the fix was outside the sheet, such as a deposit, or the row has a UETR", r.Refused, r.Rows)
 	}
 	return nil
 }

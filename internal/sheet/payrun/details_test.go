@@ -131,3 +131,15 @@ func TestAGivenUpRowIsStoppedByItsSendersRetryWhateverItsText(t *testing.T) {
 	d.expect("new", "given up", "lost-earth-1-8,a:1,a:2,2.00,,,,")
 	d.expect("new", "another", "r3,a:1,a:2,1.00,,,,")
 }
+
+func TestANewUETRIsNoEditOfARefusedRow(t *testing.T) {
+	plain := newDesk(t)
+	d := plain.detailed()
+	plain.freeze(true)
+	d.expect("frozen frozen", "march", "r1,a:1,a:2,3.00,,"+uetr+",r1,Water", "r2,a:1,a:2,4.00,,,r2,Air")
+	plain.freeze(false)
+	again := []string{"r1,a:1,a:2,3.00,," + otherUETR + ",r1,Water", "r2,a:1,a:2,4.50,,,r2,Air"}
+	d.expect("frozen new", "march", again...)
+	d.retry = true
+	d.expect("new replayed", "march", again...)
+}

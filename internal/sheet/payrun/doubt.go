@@ -64,7 +64,7 @@ func (r *Run) weighDoubt(row *Row, retry bool) {
 	case row.edited && !row.allowed && r.lostKeys(row.From.Home()):
 		row.settle(Refused, "", ReasonInDoubt,
 			"it may have been paid before a restore, and has been edited since; if the payer's statement doesn't have it, name it with --allow-duplicate-ref")
-	case !row.edited && !retry:
+	case !row.surelyEdited() && !retry:
 		row.settle(Refused, "", ReasonInDoubt, unconfirmedRefusal)
 	default:
 		return

@@ -78,11 +78,11 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 			unpaid = append(unpaid, row)
 		case refused && row.Reason == ReasonInDoubt:
 			unpaid, doubted = append(unpaid, row), append(doubted, row)
-		case !refused || row.edited || retry:
+		case !refused || row.surelyEdited() || retry:
 			unpaid = append(unpaid, row)
 		default:
 			row.backToRefusal()
-			row.refuse(row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
+			row.refuse(row.Reason, row.refusedBefore())
 		}
 	}
 	if len(unpaid) > 0 && r.lostKeys(unpaid[0].From.Home()) {
@@ -120,6 +120,19 @@ func (r *Run) passKey(row *Row, attempt uint32, answer *api.LookUpKeysResponse_R
 		row.Reason, row.edited = refusalReason(answer), !row.wasSentAs(answer.Fingerprint)
 		row.attempt, row.cancelled = attempt+1, 0
 	}
+}
+
+// surelyEdited reports whether a person has changed a refused row. A file that is made again may have new UETRs,
+// and a refusal keeps only one fingerprint of all the fields, so nothing can tell that of a row which has one.
+func (r *Row) surelyEdited() bool { return r.edited && !r.hasUETR() }
+
+func (r *Row) hasUETR() bool { return r.Details != nil && r.Details.UETR != entry.UETR{} }
+
+func (r *Row) refusedBefore() string {
+	if r.hasUETR() {
+		return "it was refused before; a row with a UETR is tried again only with --retry-refused, even if it has been edited"
+	}
+	return "it was refused before, and is tried again only once it is edited, or with --retry-refused"
 }
 
 // backToRefusal moves a row from its first unused key to that of its last refusal.
