@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -158,6 +159,7 @@ func TestHoldersTokensFromBeforeTheRuleMustBeKeptOrRevoked(t *testing.T) {
 }
 
 func TestARepeatGivesNoFreshTokenOnceTheFirstIsForgotten(t *testing.T) {
+	longtest.Slow(t)
 	t.Parallel()
 	o, node := startAlone(t)
 	ctx := rig.Context(t)
