@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -92,7 +93,9 @@ func TestARestoreFromBeforeTheRuleTakesItFromOtherOutposts(t *testing.T) {
 			o.awaitHealth(openings)
 			o.hire()
 			o.backUpMars("monday")
-			o.run(o.approved("approval rule on --key on"), 0, "")
+			refusal := o.run("approval rule on --key on --json"+asAlice, 1, "Holders have 1.")
+			keep := regexp.MustCompile(`--keep-holders-until \S+Z`).Find(refusal)
+			o.run(o.approved("approval rule on --key on "+string(keep)), 0, "")
 			deposit := "account deposit mars:1 10.00 --key once --allow-duplicate"
 			o.run(o.approved(deposit), 0, "")
 			o.awaitHealth(openings + 1)

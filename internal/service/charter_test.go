@@ -149,3 +149,15 @@ func TestANewBankIsNotToldThatTheOldOnesRequestsAreItsOwn(t *testing.T) {
 	equal(t, "whether the bank's feed has the old keys, and its own", keys(next.Client), "false true")
 	equal(t, "whether an operator's has", keys(r.admin()), "true true")
 }
+
+func TestAHolderCannotCancelItsOwnFreeze(t *testing.T) {
+	r, ctx := newRegistry(t), rig.Context(t)
+	b := r.bank("ares", "1-5")
+	holder := r.Client(0, 0, client.Config{Token: rig.Must(b.IssueToken(ctx, &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1"}))(t).Secret})
+	rig.Must(holder.CancelPayment(ctx, &api.CancelPaymentRequest{Payer: "earth-1:1", Key: "review-1"}))(t)
+	for _, replayed := range []bool{false, true} {
+		frozen := rig.Must(b.Freeze(ctx, &api.FreezeRequest{Key: "review-1", Account: "earth-1:1"}))(t)
+		equal(t, "the freeze", fmt.Sprint(frozen.Outcome, frozen.Replayed), fmt.Sprint(api.OutcomeAccepted, replayed))
+	}
+	equal(t, "a payment under the key", rig.Must(holder.Pay(ctx, payment("review-1")))(t).Reason, "cancelled")
+}

@@ -40,6 +40,14 @@ func (ba *Applier) freezeForBank(a *request.Answer, row *request.Logged) {
 	}
 }
 
+// freezeAnnex has the answer to a freeze whose key has been cancelled.
+const freezeAnnex = 251
+
+// passesCancellation reports whether a row is a freeze that only a cancellation stops. A holder shares the account's keys, and could otherwise cancel those of its own freeze.
+func (ba *Applier) passesCancellation(row *request.Logged, replay *request.Answer) bool {
+	return replay.Reason == request.Cancelled && row.Kind == entry.Freeze && ba.Format.Get() >= formats.V8
+}
+
 // unlessInherited keeps a bank from taking a former bank's entry for its own. The key stays used, or a retry across a handover would pay twice.
 func (ba *Applier) unlessInherited(a request.Answer, bank entry.Bank, scope entry.Account) request.Answer {
 	if a.Outcome == request.Accepted && bank.ID != 0 && ba.Format.Get() >= formats.V8 && ba.Own.Books.Assignments.Handovers(ba.Streams.Home).Before(a.Number, scope) {

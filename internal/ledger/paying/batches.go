@@ -243,7 +243,10 @@ func (ba *Applier) answerRow(a *request.Answer, b *request.LoggedBatch, i int, g
 	case err != nil:
 	case found:
 		*a, err = ba.Keys.Replay(b.Bank, key, record, o.Fields, row)
-		*a = ba.unlessInherited(*a, b.Bank, o.Scope())
+		if *a = ba.unlessInherited(*a, b.Bank, o.Scope()); ba.passesCancellation(o, a) {
+			*key, *a = key.Annex(freezeAnnex), request.Answer{}
+			return ba.answerRow(a, b, i, guarding)
+		}
 	case guarding:
 		*a, err = ba.checkDuplicate(b.Bank, &o.Request)
 	}
