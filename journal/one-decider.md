@@ -19,4 +19,7 @@ What protects that case is the commit index in the append, and the replay before
 
 The leader still waits until every member has found the new vault before the first command. That is not for safety: it keeps the old vault deciding for those that still use it.
 
+**What names a vault.** Its marker's `making`, and its place as the network file spells it. With the `making` alone, a vault that was moved by copying it still let both take over.
+Replicas that spell one vault differently now count as half moved, and get the alarm. Two copies behind one name, as after a remount in one building, can't be told apart this way.
+
 **What is not tied.** Any vault may refuse, and may take a void. An ordinary start is not tied either: it guards against old copies of disks, and an old copy's log names the old vault anyway.

@@ -69,7 +69,7 @@ func (v *vaulting) connect(c *Config, timers loop.Loop, control controller, onCh
 		v.keeper = vault.NewKeeper(vault.Config{
 			Runtime: c.Runtime, Timers: timers, Store: c.Vault, Owner: vault.OwnerOf(v.net, v.home), Replica: v,
 			Archive: vault.Archiving{Store: c.Archive, Disk: c.Network.Outposts[c.Home].Disk, Replica: v.pins},
-			Slot:    v.slot, Buildings: c.buildings, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
+			Slot:    v.slot, Place: c.Network.Outposts[c.Home].Vault, Buildings: c.buildings, OnChange: v.onChange, Log: c.Log, Options: c.Options.Vault,
 		})
 	}
 }

@@ -9,6 +9,6 @@
 **Fix.** The log names the vault that decides, and a move takes two commands. [one-decider.md](../one-decider.md) has the design.
 The curator could also fill a new vault before the leader had written the outpost's claims there. Finding another marker now has the leader compare and restate first.
 
-**Test.** `sim.TestAVaultThatIsHalfMovedLetsOnlyOneBuildingTakeOver`, `sim.TestAVaultThatHasBeenMovedDecidesInPlaceOfTheOldOne` and `model/vaults.pml`.
+**Test.** `sim.TestAVaultThatIsHalfMovedLetsOnlyOneBuildingTakeOver`, `sim.TestAVaultThatHasBeenMovedDecidesInPlaceOfTheOldOne`, `sim.TestACopyOfTheVaultInAnotherPlaceIsAnotherVault` and `model/vaults.pml`.
 
 **Cost.** A command in format 8. While an outpost is in format 7 it has no such guard. Until every member has found a new vault, a takeover or a start of three of four there needs `--discard vault`.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
@@ -140,4 +142,19 @@ func TestAStoreThatCantDecideRaisesTheAlarmAndStillGetsTheLog(t *testing.T) {
 	w.Vaults[Near].replaces = false
 	w.Await(3*time.Second, "the claim", func() bool { return len(w.Vaults[Near].Objects("takeover-twins")) > 0 })
 	w.Finish()
+}
+
+// A copy has the marker of its original, so only its place tells the two apart.
+func TestACopyOfTheVaultInAnotherPlaceIsAnotherVault(t *testing.T) {
+	w, a, b := snapshotWorld(t)
+	copied := w.newStore(Near, vault.KindVault)
+	_, err := vfs.Clone(w.Vaults[Near].disk, copied.disk, vaultDir, vaultDir)
+	w.Must(err)
+	w.Net.Outposts[Near].Vault = "/copy"
+	w.moveVault(copied, b...)
+	w.yieldTo(b[0])
+	w.Sim.Run(3 * time.Second)
+	each(a, func(m *Machine) { m.Isolate(true) })
+	err = w.takeOver(takeover.Order{}, b...)
+	w.Require(strings.Contains(fmt.Sprint(err), "the vault is being moved"), "a takeover in the copy gave %v", err)
 }

@@ -62,8 +62,8 @@ type State struct {
 
 // Decider is the one vault that may let a building take over (R27).
 type Decider struct {
-	// Making is that of the vault's marker.
-	Making string
+	// Vault tells it from every other, and from a copy in another place.
+	Vault string
 	// Pending says that no vault may, since some replica may still take the one before for the decider.
 	Pending bool `json:",omitempty"`
 	// At is the index of the command that made it so.
@@ -209,7 +209,7 @@ func (s *State) Apply(env part.Env, c *Command) error {
 	case c.Adopt != nil && c.Adopt.Upload == s.Upload.Number && (len(s.Snapshots) == 0 || c.Adopt.Index >= s.Snapshots[0].Index):
 		s.adopt(c.Adopt.Snapshot)
 	case c.Decide != nil && env.Format >= formats.V8 && s.Lineage != nil && c.Decide.At == cmp.Or(s.Decider, &Decider{}).At:
-		s.Decider = &Decider{Making: c.Decide.Making, Pending: c.Decide.Pending, At: env.Index}
+		s.Decider = &Decider{Vault: c.Decide.Vault, Pending: c.Decide.Pending, At: env.Index}
 	default:
 		return ErrStale
 	}

@@ -64,3 +64,18 @@ func TestATakeoverCanBeRepeatedBesideReplicasThatAreToBeRemoved(t *testing.T) {
 		h.must(h.takeOver(plain, h.a...))
 	})
 }
+
+// The partner has aborted and then lost its disk, so only the vault knows of the abort.
+func TestASurvivorLearnsOfAnAbortFromTheVault(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.halfway()
+		h.kill(h.a1)
+		h.must(h.takeOver(abort, h.a2))
+		h.cutPower(h.a2)
+		h.drop, h.intercept = nil, nil
+		h.start(h.a1)
+		h.sim.Run(time.Second)
+		h.must(h.takeOver(abort, h.a1))
+		h.converge()
+	})
+}

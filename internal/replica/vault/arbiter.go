@@ -45,7 +45,7 @@ func (a *arbiter) step() {
 		a.rest(shipEvery)
 		return
 	}
-	next, awaited := nextDecider(&v, making, a.Replica.Reports())
+	next, awaited := nextDecider(&v, a.identify(making), a.Replica.Reports())
 	why := a.flaw
 	if awaited != 0 {
 		why = halfMoved(awaited)

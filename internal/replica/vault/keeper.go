@@ -80,6 +80,8 @@ type Config struct {
 	Replica Replica
 	Archive Archiving
 	Slot    network.Slot
+	// Place is the vault as the network file names it.
+	Place string
 	// Buildings gives the slots of each building, or none if the network file names none.
 	Buildings func() []network.SlotSet
 	// OnChange is called when Verdict may give another answer.

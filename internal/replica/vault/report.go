@@ -33,8 +33,8 @@ type Report struct {
 	Archive, Stalled string `json:",omitempty"`
 	// Lost is a log entry that the vault has lost, and that has not been read back since. Only a leader knows of one.
 	Lost uint64 `json:",omitempty"`
-	// Making is that of the vault which it last found.
-	Making string `json:",omitempty"`
+	// Vault identifies the one that it last found.
+	Vault string `json:",omitempty"`
 	// Undecided says why the vault would not let a building take over. Only a leader knows.
 	Undecided string `json:",omitempty"`
 }
@@ -52,7 +52,7 @@ func (k *Keeper) Report() (r Report) {
 		r.Difference = cmp.Or(v.State.Halt, k.guard.reason())
 	}
 	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.lost.Load()
-	r.Making, r.Undecided = textOf(&k.making), k.arbiter.report(now)
+	r.Vault, r.Undecided = k.identify(textOf(&k.making)), k.arbiter.report(now)
 	if err := k.hung(); err != nil {
 		r.Trouble = err.Error()
 	}

@@ -48,7 +48,7 @@ func (a *arbiter) amend(lineage uint64, change takeover.Amendment, v *View) erro
 		if err := change.Change(r); err != nil || !change.Decides {
 			return err
 		}
-		return e.vault.mayDecide(v)
+		return a.mayDecide(e.vault, v)
 	})
 }
 

@@ -197,12 +197,14 @@ func (m *Machine) Advance(v *View) Step {
 		return m.void(v)
 	case r.Phase != None && m.partnerHasAborted(v):
 		return m.abort(ErrAborted)
+	case aborts && r.Phase == Stored && !v.Own.Current:
+		return m.abortIfVoid(v, ErrNotCurrent)
 	case !v.Own.Current:
 		m.End(ErrNotCurrent)
 	case r.Phase == None:
 		return m.leave(v)
 	case aborts && r.Phase == Stored && v.Own.Raft.Term > r.Term:
-		m.End(ErrVoted)
+		return m.abortIfVoid(v, ErrVoted)
 	case aborts:
 		return m.abort(nil)
 	case ordered && m.order.Survivors != r.Survivors:
@@ -283,6 +285,27 @@ func (m *Machine) partnerHasAborted(v *View) bool {
 	return slices.Contains(v.Aborted, m.paired) || m.kept.Phase == Stored && m.kept.Claims.Last().hasAny(v.Aborted...)
 }
 
+// abortIfVoid is for a survivor that may not abort by itself. Its partner may have, and then lost its disk, so that only the vault knows.
+func (m *Machine) abortIfVoid(v *View, otherwise error) (s Step) {
+	claim := m.kept.Claims.Last()
+	var answered bool
+	var void error
+	if v.HasVault {
+		s.Ask, answered, void = m.consult(v, subject{Stored, claim.ID()}, Amendment{Change: func(r *Register) error {
+			if claim.hasAny(r.Voids...) {
+				return ErrRefused
+			}
+			return nil
+		}})
+	}
+	if void != nil {
+		return m.abort(nil)
+	} else if answered || !v.HasVault {
+		m.End(otherwise)
+	}
+	return s
+}
+
 // abort is durable before the void is sent. Otherwise the replica could forget it, and go on with a claim that no longer stands.
 func (m *Machine) abort(cause error) Step {
 	if !m.order.Abort {
@@ -345,7 +368,7 @@ func (m *Machine) Why() string {
 		return ""
 	case m.kept.Phase == Aborted:
 		return "it has aborted a takeover, and returns to its group once the vault has that"
-	case q != nil && q.about.phase == m.kept.Phase:
+	case q != nil && q.about.phase == Left && m.kept.Phase == Left:
 		return "it has begun a takeover, which waits for the vault; " + finish
 	}
 	return fmt.Sprintf("a takeover by %s has begun; %s", Describe(m.kept.Survivors), finish)
