@@ -87,3 +87,6 @@ func (s *State) Advance(count entry.Number) {
 	s.Watermark = s.NextStamp() - 1
 	s.keepPlans(count)
 }
+
+// MaxStampAhead is the most by which a stamp can follow its entry's acceptance.
+const MaxStampAhead = MaxPromise + network.MaxLead

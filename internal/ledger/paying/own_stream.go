@@ -41,6 +41,8 @@ type OwnStream struct {
 	// Unread is set once an own entry could not be read, or its details saved. The ledger must then stop.
 	Unread error
 
+	// dated is set while AppendDated runs.
+	dated entry.Time
 	// unflushed holds the entries of the current command that are not yet in the store.
 	unflushed []entry.Entry
 	// Unpublished means that there are entries which the Summary doesn't show yet.
@@ -64,7 +66,7 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 	n := len(own.unflushed)
 	own.unflushed = slices.Grow(own.unflushed, 1)[:n+1]
 	e := &own.unflushed[n] // filled in place, which spares a stalling copy
-	e.Stamp, e.AcceptedAt = own.Stamps.NextStamp(), own.Stamps.Reading
+	e.Stamp, e.AcceptedAt = own.Stamps.NextStamp(), cmp.Or(own.dated, own.Stamps.Reading)
 	if own.Format.Get() >= formats.V7 { // older logs must replay to the answers that they gave
 		own.Stamps.MustFollow(e.Stamp, own.Streams.Tip.Stamp)
 	}
@@ -84,6 +86,13 @@ func (own *OwnStream) Append(r *request.Request, extras entry.Extras) (*entry.En
 	own.follow(e)
 	own.Recovery.NoteMade(number)
 	return e, number
+}
+
+// AppendDated is Append for an entry that was accepted earlier, though not before the stream's last.
+func (own *OwnStream) AppendDated(r *request.Request, extras entry.Extras, accepted entry.Time) (*entry.Entry, entry.Number) {
+	own.dated = accepted
+	defer func() { own.dated = 0 }()
+	return own.Append(r, extras)
 }
 
 // BeginDoubt opens a span of doubt at the next entry, unless one is open.

@@ -6,14 +6,10 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/doubts"
 	"meridian.example/meridian/internal/ledger/order"
 )
-
-// maxStampAhead is the most by which a stamp can follow its entry's acceptance.
-const maxStampAhead = order.MaxPromise + network.MaxLead
 
 // Coverage says how much an outpost holds of a period that ends at a time.
 type Coverage struct {
@@ -73,7 +69,7 @@ func (qs *Queries) acceptedBefore(summary *Summary) ([]entry.Time, error) {
 			return nil, err
 		}
 		heard := summary.Heard[s]
-		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-maxStampAhead), qs.Genesis.Reading())
+		heldBefore[s] = max(heard.Clock, newest.AcceptedAt, entry.Time(heard.Usable).Add(-order.MaxStampAhead), qs.Genesis.Reading())
 		// A restored outpost reports no clock until it has made its tail again, with at most a cover before each entry.
 		if _, cut := summary.Closings.Opener(s, closing.Uncut); heard.Clock == 0 && cut.Remade != 0 && view.Count(s) <= cut.Count+cut.Covers+2*cut.Remade {
 			heldBefore[s] = max(cut.Dated, qs.Genesis.Reading())

@@ -3,10 +3,12 @@ package restoring
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/formats"
+	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/recovery"
 	"meridian.example/meridian/internal/ledger/request"
 )
@@ -216,6 +218,10 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 	if rc.Format.Get() >= formats.V4 {
 		paid = rc.Accounts.PaidButNotOpen()
 	}
+	earliest, err := rc.earliestDate(p)
+	if err != nil {
+		return err
+	}
 	for inBatch := false; p.held < p.Live(); {
 		e := p.next()
 		if rc.leftToWindUp(&e) || !inBatch && e.Extras.More() && !p.mayRemakeBatch(authorize) {
@@ -233,7 +239,8 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
 			return nil
 		}
-		made, number := rc.Own.Append(&again, extras)
+		earliest = min(max(earliest, e.AcceptedAt, entry.Time(rc.Order.NextStamp()).Add(time.Second-order.MaxStampAhead).Reading()), rc.Order.Reading)
+		made, number := rc.Own.AppendDated(&again, extras, earliest)
 		rc.Clearer.State.Note(rc.Home, number, made)
 		p.take(made)
 		inBatch = extras.More()
@@ -242,6 +249,28 @@ func (rc *Restorer) remake(p *tailPlace, authorize func(*request.Logged) request
 		}
 	}
 	return nil
+}
+
+// earliestDate bounds the dates of the entries that are made again. They keep their own if they can, so that a capture or an
+// answer stays before its expiry. No peer has heard a later clock than the cut's, since none is reported while a tail remains.
+func (rc *Restorer) earliestDate(p *tailPlace) (entry.Time, error) {
+	since := p.closings
+	if i, _ := p.closings.Opener(p.home, p.After); i >= 0 {
+		since = since[i+1:]
+	}
+	first := slices.IndexFunc(since, func(c closing.Closing) bool { _, cut := c.Cut(p.home); return cut })
+	if first < 0 || rc.Format.Get() < formats.V8 {
+		return rc.Order.Reading, nil
+	}
+	last, _, err := rc.Streams.View.Get(rc.Home, rc.Streams.OwnCount())
+	earliest := last.AcceptedAt
+	for _, c := range since[first:] {
+		if len(c.Cuts) > 1 || c.Cuts[0].Stream != p.home { // a credit that the tail spent may be lost, and a later one may fund it now
+			return rc.Order.Reading, err
+		}
+		earliest = max(earliest, c.Cuts[0].Dated)
+	}
+	return earliest, err
 }
 
 // mayRemakeBatch reports whether every row of the atomic batch that comes next can be made again. Its rows

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/ledger/oversight"
+	"meridian.example/meridian/internal/ledger/request"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -99,4 +100,25 @@ func TestNoPeriodIsCompleteUntilAWholeTailHasArrived(t *testing.T) {
 	Want(t, "whether Mars is awaited after one", awaited(), true)
 	earth.Hear(mars)
 	Want(t, "whether it is awaited after both", awaited(), false)
+}
+
+func TestACaptureThatIsMadeAgainStaysBeforeItsHoldsExpiry(t *testing.T) {
+	for name, earthToo := range map[string]bool{"alone": false, "with another outpost, whose credits may be lost": true} {
+		t.Run(name, func(t *testing.T) {
+			mars := NewFoundedOutposts(t)[Mars]
+			hold := ledger.Request{Kind: entry.Hold, From: Account(Mars, 1), To: Account(Mars, 2), Amount: 5, Release: ledger.ReleaseAfter(time.Minute)}
+			id := mars.Request(hold).ID(Mars)
+			var accepted entry.Time
+			c := restoreWithTail(t, mars, func() {
+				accepted = mars.Row(Mars, mars.Request(ledger.Request{Kind: request.Capture, From: hold.From, To: hold.To, Amount: 5, Of: &id}).Number).AcceptedAt
+			})
+			if earthToo {
+				c.Cuts, accepted = append(c.Cuts, closing.Cut{Stream: Earth, Count: AccountsEach, Opens: 9, Floor: c.Cuts[0].Floor}), mars.Clock.Add(time.Second)
+			}
+			learn(t, c, mars)
+			capture := mars.Row(Mars, id.Number+1)
+			Want(t, "what it pays", capture.Amount, 5)
+			Want(t, "its date", capture.AcceptedAt, accepted)
+		})
+	}
 }
