@@ -13,7 +13,7 @@ import (
 )
 
 type restoreBackupCommand struct {
-	Copies    []string `arg:"" optional:"" help:"Backups, and the data folders of stopped replicas. Name all that you have."`
+	Copies    []string `arg:"" optional:"" help:"Backups, earlier vaults, and the data folders of stopped replicas. Name all that you have."`
 	FromVault bool     `help:"Name no copy, since the outpost has a vault."`
 	FromPeers bool     `help:"Go on even if there is no copy at all. The other outposts give back all that they received."`
 	Discard   []string `placeholder:"COPY" sep:"none" help:"Go on without this copy, although it has more or can't be read. It is not deleted."`

@@ -19,7 +19,7 @@ type vaultCommand struct {
 
 type createVaultCommand struct {
 	Outpost string  `arg:"" optional:"" help:"Such as mars, if --dir is not a replica's own folder."`
-	Discard *string `enum:"history" placeholder:"history" help:"Make a new store even if the one that it replaces may have the only copy of some old files. Nothing is deleted."`
+	Discard *string `enum:"history" placeholder:"history" help:"Give up the old files that no replica and no store has, or that only a store which is being replaced has. The vault then lists them as lost. Nothing is deleted."`
 }
 
 func (*createVaultCommand) Help() string {
@@ -35,12 +35,6 @@ Examples:
 
 // create works from an admin folder or from a replica's own.
 func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vault, error) {
-	unlessDiscarded := func(ask func() backup.Reliance) func() backup.Reliance {
-		if c.Discard != nil {
-			return func() backup.Reliance { return backup.Reliance{} }
-		}
-		return ask
-	}
 	l, err := env.adminLab()
 	if errors.Is(err, folder.ErrNoNetwork) {
 		r, err := folder.Load(env.Dir)
@@ -50,7 +44,7 @@ func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vaul
 		if c.Outpost != "" && c.Outpost != r.Network.Name(r.Home) {
 			return nil, usagef("%s is the folder of %s, not of a replica of %s", env.Dir, r.Name(), c.Outpost)
 		}
-		return backup.CreateStores(filepath.Dir(r.Dir), r.Network, r.Home, unlessDiscarded(func() backup.Reliance { return backup.RelianceAt(ctx, r) }))
+		return backup.CreateStores(filepath.Dir(r.Dir), r.Network, r.Home, c.Discard != nil, func() backup.Reliance { return backup.RelianceAt(ctx, r) })
 	}
 	if err != nil {
 		return nil, err
@@ -62,7 +56,7 @@ func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vaul
 	if err != nil {
 		return nil, err
 	}
-	return backup.CreateStores(l.Admin.Root(), l.Network, home, unlessDiscarded(func() backup.Reliance { return backup.RelianceIn(ctx, l, home) }))
+	return backup.CreateStores(l.Admin.Root(), l.Network, home, c.Discard != nil, func() backup.Reliance { return backup.RelianceIn(ctx, l, home) })
 }
 
 func (c *createVaultCommand) Run(ctx context.Context, env *Env) error {
@@ -80,6 +74,9 @@ func (c *createVaultCommand) Run(ctx context.Context, env *Env) error {
 		}
 		say("vault", result.Vault, result.Created)
 		say("archive", result.Archive, result.ArchiveCreated)
+		if c.Discard != nil {
+			fmt.Fprintln(w, "Once every replica runs this release, the vault's next snapshot lists as lost whatever no copy has of the old files. The requests that need that are turned away.")
+		}
 	})
 }
 

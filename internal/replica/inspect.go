@@ -44,7 +44,7 @@ func Inspect(ctx context.Context, r *folder.Replica, data, room string, read fun
 			return err
 		}
 		return l.Apply(index, command, nil)
-	}, r.ColdSources()...)
+	}, r.ColdSources(ctx)...)
 	if l != nil {
 		defer func() { err = errors.Join(err, l.Close()) }()
 	}

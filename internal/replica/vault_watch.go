@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// vaultBehind is the lag that raises the alarm, once it has lasted vaultBehindFor. A failover and a first snapshot take less.
+	// A vault that has been whole under a leader raises the alarm as soon as it is late. Until then it takes a lag of
+	// vaultBehind that has lasted vaultBehindFor, since a failover and a first snapshot take less.
 	vaultBehind, vaultBehindFor = 3 * time.Second, 2 * time.Second
 	// vaultYieldAt is the lag at which a leader gives way. By then each follower has found out whether its own calls hang.
 	vaultYieldAt = 8 * time.Second
@@ -43,7 +44,11 @@ func (v *vaultWatch) report() vault.Report {
 		}
 		return vault.Report{}
 	}
-	return v.keeper.Report()
+	r := v.keeper.Report()
+	if v.Addresses().Outposts[v.home].Vault != v.net.Outposts[v.home].Vault {
+		r.Trouble = "its network file has named another vault since it started, and a restore would read only that one; restart it"
+	}
+	return r
 }
 
 const noVault = "its network file names no vault"
@@ -74,6 +79,10 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 	}
 	var trouble string
 	var lost uint64
+	late := members.Where(func(m status.Member) bool { return m.Vault.Late }) != 0
+	if v.keeper != nil {
+		late = late || v.keeper.Report().Late
+	}
 	unable := 0
 	for _, m := range members.All() {
 		lost = max(lost, m.Vault.Lost)
@@ -96,8 +105,10 @@ func (v *vaultWatch) Alarm(members status.Members, lag *time.Duration, hasMajori
 		return "the vault is damaged, and is being mended: " + s.Damage.What
 	case lost > 0:
 		return fmt.Sprintf("the vault is damaged, and is being mended: it has lost log entry %d", lost)
-	case since == nil || v.now() < *since+vaultBehindFor:
+	case !hasMajority || lag == nil || !late && (since == nil || v.now() < *since+vaultBehindFor):
 		return members.At(v.group.leader()).Vault.Undecided
+	case *lag <= vault.Promised:
+		return fmt.Sprintf("the vault lacks the last %v or more again and again, so its store is too slow", vault.Promised)
 	case !s.Whole():
 		return fmt.Sprintf("the vault lacks the last %v, until it has been sent a snapshot", lag.Round(time.Second))
 	}

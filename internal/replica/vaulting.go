@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -213,7 +214,8 @@ func (v *vaulting) View() vault.View {
 	s := l.Summary()
 	view := vault.View{
 		Extent: g.Extent, State: *v.shipped.Load(), Term: g.Term, Leader: g.Leader, Applied: g.Applied, Recovering: s.Recovering, Dropped: s.Dropped,
-		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, Pinned: g.Fetches || v.pinning(),
+		Leading: v.state.leading.Load() && g.Role == raftgroup.RoleLeader, Ships: l.Format() >= ledger.Format5, ListsLosses: l.Format() >= ledger.Format8,
+		Pinned:    g.Fetches && status.Fetching(v.gossip.All(), g.Holders.Filling) != 0 || v.pinning(),
 		Takeovers: g.Takeovers, Aborted: g.Aborted, Tables: v.archived.Load().Tables,
 		Members: g.Members, Commit: g.Commit, Placements: g.Placements, NamesDecider: l.Format() >= ledger.Format8,
 	}
@@ -258,6 +260,14 @@ func (v *vaulting) FetchCommitted(first, last uint64, maxBytes int64, done func(
 func (v *vaulting) HoldSnapshot() (*raftgroup.HeldSnapshot, error) {
 	return raftgroup.HoldSnapshot(v.fs, v.dir)
 }
+
+// AwaitCold implements vault.Replica.
+func (v *vaulting) AwaitCold(miss *disk.ColdRead, patience time.Duration, done func(fetched bool)) {
+	v.group.Load().AwaitCold(miss, patience, done)
+}
+
+// Lacked implements vault.Replica.
+func (v *vaulting) Lacked() []transfer.File { return v.group.Load().Lacked() }
 
 // Reports implements vault.Replica.
 func (v *vaulting) Reports() network.BySlot[vault.Report] {

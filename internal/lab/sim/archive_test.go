@@ -307,7 +307,7 @@ func TestABackupRestoresABoundedOutpostThatHasLostBothStores(t *testing.T) {
 	m.Kill()
 	backup, err := vault.Create(vault.Folder(vfs.NewMem(), backupDir), vault.OwnerOf(w.Net, Far), vault.KindBackup)
 	w.Must(err)
-	_, err = backup.Add(t.Context(), vault.Lineage{ID: lineage}, m.disk, dataDir, true, w.archiveOf(Far).Read)
+	_, err = backup.Add(t.Context(), vault.Lineage{ID: lineage}, m.disk, dataDir, true, vault.Losses{}, w.archiveOf(Far).Read)
 	w.Must(err)
 	w.destroy(Far)
 	w.NewVault(Far)

@@ -63,7 +63,9 @@ func oldWorld(t *testing.T, salt string) *World {
 }
 
 func (w *World) carry(from *vault.Vault, to *Machine) (entries uint64, _ error) {
-	return carried.Take(context.Background(), from, to.disk, carriedDir, func(n int, f func(int)) {
+	lineages, err := from.NewestFirst()
+	w.Must(err)
+	return carried.Take(context.Background(), from, lineages, to.disk, carriedDir, func(n int, f func(int)) {
 		for i := range n {
 			f(i)
 		}

@@ -34,6 +34,10 @@ const (
 	VaultLagging
 	// VaultForgetful stores an object, and says that it failed.
 	VaultForgetful
+	// VaultThrottled turns a third of its calls away.
+	VaultThrottled
+	// VaultBlind gives a third of its listings as empty.
+	VaultBlind
 )
 
 // Vault is an outpost's vault. It is a folder on a disk of its own.
@@ -118,6 +122,10 @@ func (t *mount) reach() (*Vault, vault.Store) {
 	switch *t.fault {
 	case VaultUnreachable:
 		return v, vault.Broken(vaultDir, os.ErrDeadlineExceeded)
+	case VaultThrottled:
+		if m.w.rand.IntN(3) == 0 {
+			return v, vault.Broken(vaultDir, vault.ErrMayPass)
+		}
 	case VaultUnmounted:
 		return v, vault.Folder(vfs.NewMem(), vaultDir)
 	case VaultSwapped:
@@ -182,7 +190,9 @@ func (t *mount) Probe(name string) error {
 func (t *mount) List(prefix, after string, progress func()) ([]string, error) {
 	v, store := t.reach()
 	names, err := store.List(prefix, after, progress)
-	if *t.fault == VaultLagging {
+	if *t.fault == VaultBlind && t.m.w.rand.IntN(3) == 0 {
+		return nil, err
+	} else if *t.fault == VaultLagging {
 		names = slices.DeleteFunc(names, func(name string) bool { return v.putAt[name] > t.m.w.Sim.Now()-700*ms })
 	}
 	return names, err

@@ -53,8 +53,8 @@ func (w *World) vouch(m *Machine, discardVault bool) (err error) {
 
 // VaultFaults lists what can befall m's vault.
 func (s *Storm) VaultFaults(m *Machine) []Fault {
-	fault := pick(s.Sim, VaultFull, VaultUnreachable, VaultUnmounted, VaultSwapped, VaultLagging, VaultForgetful)
-	job, wait := pick(s.Sim, "vault-log", "vault-files", "vault-upkeep"), pick(s.Sim, 50*ms, time.Second, 5*time.Second)
+	fault := pick(s.Sim, VaultFull, VaultUnreachable, VaultUnmounted, VaultSwapped, VaultLagging, VaultForgetful, VaultThrottled, VaultBlind)
+	job, wait := pick(s.Sim, "vault-log", "vault-files", "vault-upkeep", "vault-send-6", "vault-send-7"), pick(s.Sim, 50*ms, time.Second, 5*time.Second)
 	dying := func(pick func(errorfs.Op) bool, among int) func() {
 		return m.everywhere(func(m *Machine) {
 			m.dieInVault(s.rand.IntN(among), pick, func() {

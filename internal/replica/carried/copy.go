@@ -1,13 +1,11 @@
 package carried
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"strings"
 	"time"
 
@@ -80,24 +78,19 @@ func (c *contents) open(files vfs.FS, dir string) (*streamstore.Store, error) {
 	return streamstore.Inspect(files, dir, streamstore.Options{Home: c.home, Streams: c.streams, CacheBlocks: cacheBlocks}, c.manifest)
 }
 
-// Take puts the final history of a vault's newest snapshot in dir, in place of any earlier copy, and gives the number of entries.
+// Take puts the final history of the first of some lineages that has a snapshot in dir, in place of any earlier copy, and gives the number of entries.
 // It reads no keys or details, and keeps no tokens. parallel is loop.Runtime's Parallel.
-func Take(ctx context.Context, from *vault.Vault, files vfs.FS, dir string, parallel func(n int, f func(i int))) (entries uint64, err error) {
-	lineages, err := from.Lineages()
-	if err != nil {
-		return 0, err
-	}
+func Take(ctx context.Context, from *vault.Vault, lineages []uint64, files vfs.FS, dir string, parallel func(n int, f func(i int))) (entries uint64, err error) {
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, remove(files, dir))
 		}
 	}()
-	slices.SortStableFunc(lineages, func(a, b vault.Lineage) int { return cmp.Compare(b.Restores, a.Restores) })
 	for _, lineage := range lineages {
 		if err := errors.Join(remove(files, dir), disk.MakeDir(files, dir)); err != nil {
 			return 0, err
 		}
-		state, err := from.LayFiles(ctx, lineage.ID, func(name string) (io.WriteCloser, error) { return create(files, dir, name) })
+		state, err := from.LayFiles(ctx, lineage, func(name string) (io.WriteCloser, error) { return create(files, dir, name) })
 		if err == nil {
 			return seal(ctx, state, files, dir, parallel)
 		} else if !errors.Is(err, vault.ErrNoSnapshot) {

@@ -18,6 +18,8 @@ type Choice struct {
 	Standing *ledger.Standing
 	// Earlier names the copies from before a restore that has been agreed. What only they have can't be kept.
 	Earlier []string
+	// Lacking names the cold files of which no copy has some part. Only Set.Choose finds those.
+	Lacking []string
 }
 
 // Conflict is the error of a choice that would go on without something that a copy has.

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,7 +19,6 @@ import (
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/cold"
-	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/vault"
 )
 
@@ -40,6 +41,9 @@ type Set struct {
 	// Archive is the archive that the restored outpost will use, or nil if it has none that can be opened.
 	Archive *vault.Archive
 
+	// Disks are more sources of files, such as a running replica's.
+	Disks []cold.Source
+
 	// Unread says that a copy which can't be read has kept others from being added.
 	Unread bool
 
@@ -51,10 +55,18 @@ type Set struct {
 	laid   int
 	// ends is how far the vault went that the restored outpost will use, so that it can tell if that gains more. It is nil unless that vault was read.
 	ends shipping.Ends
-	// kept is that vault.
-	kept *vault.Vault
+	// kept is that vault, and own the one that the network file names, which a move may leave.
+	kept, own *vault.Vault
 	// vaults has every vault and backup that has been added.
 	vaults []*vault.Vault
+	// heads has the most that each of their lineages has shown.
+	heads map[held]vault.Head
+}
+
+// held is a lineage in one vault or backup.
+type held struct {
+	vault   *vault.Vault
+	lineage uint64
 }
 
 // source is where a copy is.
@@ -63,6 +75,9 @@ type source struct {
 	dir        string
 	vault      *vault.Vault
 	whole, hot bool
+	// spared says that it was laid out when all copies had been added. lacking names the cold files of which no copy has some part.
+	spared  bool
+	lacking []string
 	// lineage is nil for a backup that an earlier release wrote.
 	lineage *uint64
 }
@@ -75,10 +90,12 @@ const GapSuffix = "-gap"
 
 // gap is a lineage of which a vault shows more to have been committed than it can give.
 type gap struct {
-	vault          *vault.Vault
-	name           string
-	lineage, shown uint64
-	damage         error
+	held
+	name   string
+	shown  uint64
+	damage error
+	// lasting says that no other copy can bridge it.
+	lasting bool
 }
 
 func (g *gap) describe() error {
@@ -91,8 +108,8 @@ func (g *gap) describe() error {
 
 // Gaps describes what the set's vaults show to have been committed and can't give, once for each lineage.
 func (s *Set) Gaps() (all []error) {
-	for i, g := range s.gaps {
-		if g.shown > 0 && !slices.ContainsFunc(s.gaps[i+1:], func(later gap) bool { return later.name == g.name }) {
+	for _, g := range s.gaps {
+		if g.shown > 0 {
 			all = append(all, g.describe())
 		}
 	}
@@ -103,6 +120,8 @@ func (s *Set) Gaps() (all []error) {
 type Unreadable struct {
 	Name string
 	Err  error
+	// Instead is the copy that the restore would then start from, if that is known.
+	Instead *Copy
 }
 
 func (u *Unreadable) Error() string { return u.Err.Error() }
@@ -140,13 +159,18 @@ func PartName(whole string, lineage uint64) string {
 // AddVault adds every lineage of a vault or a backup. If there are several, each has a name of its own.
 func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	s.vaults = append(s.vaults, v)
-	lineages, err := v.Lineages()
-	if err == nil && name == VaultName && !s.LeavesVault {
-		s.kept = v
-		s.ends, err = v.Ends()
-	}
+	lineages, err := s.survey(v)
 	if err != nil {
 		return err
+	}
+	if name == VaultName {
+		s.own = v
+	}
+	if name == VaultName && !s.LeavesVault {
+		s.kept, s.ends = v, shipping.Ends{}
+		for _, l := range lineages {
+			s.ends[l.ID] = s.heads[held{v, l.ID}].Shown
+		}
 	}
 	for i, l := range lineages {
 		part := name
@@ -159,7 +183,7 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 		c, err := s.lay(ctx, part, &source{vault: v, lineage: &l.ID})
 		if err != nil { // one bad sector in an old lineage must not cost the whole vault
 			s.Unread = i < len(lineages)-1
-			return &Unreadable{part, err}
+			return &Unreadable{Name: part, Err: err}
 		}
 		if c != nil {
 			s.passed = append(s.passed, l.Earlier...)
@@ -168,28 +192,77 @@ func (s *Set) AddVault(ctx context.Context, name string, v *vault.Vault) error {
 	return nil
 }
 
-// lay reads a lineage from a vault, and adds it. It gives nil if damage leaves nothing to add.
-func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error) {
-	s.laid++
-	from.dir = s.FS.PathJoin(s.Scratch, strconv.Itoa(s.laid))
-	read := from.vault.LayLog
-	switch {
-	case from.hot:
-		read = from.vault.LayHot
-	case from.whole && s.LeavesCold:
-		read = func(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (vault.Laid, error) {
-			return from.vault.LayWithout(ctx, lineage, fs, dir, s.stored())
-		}
-	case from.whole:
-		read = from.vault.Lay
+// survey lists a vault's lineages, and notes how far each goes. One listing may be out of date, so it takes two that agree.
+func (s *Set) survey(v *vault.Vault) ([]vault.Lineage, error) {
+	first, err := v.Lineages()
+	if err != nil {
+		return nil, err
 	}
-	laid, err := read(ctx, *from.lineage, s.FS, from.dir)
+	lineages, err := v.Lineages()
+	if err != nil {
+		return nil, err
+	} else if len(first) > 0 && !reflect.DeepEqual(first, lineages) {
+		return nil, unsteady(v)
+	}
+	if s.heads == nil {
+		s.heads = map[held]vault.Head{}
+	}
+	for _, l := range lineages {
+		if s.heads[held{v, l.ID}], err = v.Head(l.ID); err != nil {
+			return nil, err
+		}
+	}
+	return lineages, nil
+}
+
+func unsteady(v *vault.Vault) error {
+	return fmt.Errorf("%w: the listings of %s contradict each other", vault.ErrMayPass, v)
+}
+
+// Vaults lists the vaults that have been added, without the backups.
+func (s *Set) Vaults() []*vault.Vault {
+	return slices.DeleteFunc(slices.Clone(s.vaults), func(v *vault.Vault) bool { return v.Kind != vault.KindVault })
+}
+
+// CheckAnswered fails if the outpost's vault is empty, unless another vault has its data. An empty vault has not answered, since the outpost may have shipped elsewhere.
+func (s *Set) CheckAnswered() error {
+	for h := range s.heads {
+		if h.vault.Kind == vault.KindVault {
+			return nil
+		}
+	}
+	if s.own == nil {
+		return nil
+	}
+	return &Unreadable{Name: VaultName, Err: fmt.Errorf("the vault at %s is empty. If the outpost had another before, name that one's folder or bucket as a copy", s.own)}
+}
+
+// lay reads a lineage from a vault, and adds it in place of what was read of it before. It gives nil if damage leaves nothing to add.
+func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error) {
+	at := held{from.vault, *from.lineage}
+	reader := vault.Reader{Vault: from.vault, Spares: s.spares()}
+	laid, err := s.read(ctx, reader, from)
+	// An older snapshot may make a damaged file again. Failing that, it is better to lack part of an old file than any command.
+	if from.whole && (errors.Is(err, disk.ErrCorrupt) || laid.FellBack && laid.Commit < laid.Shown) {
+		reader.MayLack = true
+		if err = s.FS.RemoveAll(from.dir); err == nil {
+			laid, err = s.read(ctx, reader, from)
+		}
+	}
 	if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, vault.ErrNoSnapshot) {
 		return nil, err
 	}
+	s.All = slices.DeleteFunc(s.All, func(c *Copy) bool { return s.sources[c].vault == at.vault && *s.sources[c].lineage == at.lineage })
+	s.gaps = slices.DeleteFunc(s.gaps, func(g gap) bool { return g.held == at })
+	from.lacking = laid.Lacking
+	// A vault that is read never shrinks, so the copy would end before the one that was chosen only because a listing is out of date.
+	if before := s.heads[at]; laid.Shown < before.Shown || before.Restorable && errors.Is(err, vault.ErrNoSnapshot) {
+		return nil, unsteady(from.vault)
+	}
+	s.heads[at] = vault.Head{Restorable: !errors.Is(err, vault.ErrNoSnapshot), Shown: laid.Shown}
 	// A backup's description says how far it goes. Anything beyond that is from a run that was cut off.
 	if (err != nil || laid.Shown > laid.Commit) && from.vault.Kind == vault.KindVault {
-		s.gaps = append(s.gaps, gap{from.vault, name + GapSuffix, *from.lineage, laid.Shown, cmp.Or(err, cmp.Or(laid.Damage...))})
+		s.gaps = append(s.gaps, gap{at, name + GapSuffix, laid.Shown, cmp.Or(err, cmp.Or(laid.Damage...)), from.spared || err != nil})
 	}
 	if err != nil {
 		return nil, nil //nolint:nilerr // The gap stands for it.
@@ -199,6 +272,34 @@ func (s *Set) lay(ctx context.Context, name string, from *source) (*Copy, error)
 		s.add(c, from)
 	}
 	return c, err
+}
+
+// read lays a lineage out in a new folder.
+func (s *Set) read(ctx context.Context, reader vault.Reader, from *source) (vault.Laid, error) {
+	s.laid++
+	switch from.dir = s.FS.PathJoin(s.Scratch, strconv.Itoa(s.laid)); {
+	case from.hot:
+		return reader.LayHot(ctx, *from.lineage, s.FS, from.dir)
+	case from.whole && s.LeavesCold:
+		return reader.LayWithout(ctx, *from.lineage, s.FS, from.dir, s.stored())
+	case from.whole:
+		return reader.Lay(ctx, *from.lineage, s.FS, from.dir)
+	}
+	return reader.LayLog(ctx, *from.lineage, s.FS, from.dir)
+}
+
+// bridgeGaps reads each log that has a gap again, since a copy that was added after it may have the missing entries.
+func (s *Set) bridgeGaps(ctx context.Context) error {
+	for _, g := range slices.Clone(s.gaps) {
+		name := strings.TrimSuffix(g.name, GapSuffix)
+		if g.lasting || len(s.All) < 2 || !slices.ContainsFunc(s.All, func(c *Copy) bool { return c.Name == name }) {
+			continue
+		}
+		if _, err := s.lay(ctx, name, &source{vault: g.vault, lineage: &g.lineage, spared: true}); err != nil {
+			return &Unreadable{Name: name, Err: err}
+		}
+	}
+	return nil
 }
 
 // ErrNoCopy is the error of a choice among nothing.
@@ -211,6 +312,9 @@ func (s *Set) LeavesNone(name string) bool {
 
 // Choose is the function Choose, once it has all that it asks for. The chosen copy is then whole in its Folder.
 func (s *Set) Choose(ctx context.Context) (Choice, error) {
+	if err := s.bridgeGaps(ctx); err != nil {
+		return Choice{}, err
+	}
 	for {
 		if len(s.All) == 0 {
 			return Choice{}, cmp.Or(s.checkGaps(Choice{}), ErrNoCopy)
@@ -226,16 +330,16 @@ func (s *Set) Choose(ctx context.Context) (Choice, error) {
 		switch from := s.sources[c]; {
 		case from.vault != nil && (!from.whole || from.hot && choice.Copy == nil):
 			// Its files may turn out to be damaged, so the choice is made again with what there really is.
-			s.All = slices.DeleteFunc(s.All, func(other *Copy) bool { return other == c })
-			_, err = s.lay(ctx, c.Name, &source{vault: from.vault, lineage: from.lineage, whole: true, hot: choice.Copy != nil && s.mayLeaveCold()})
+			_, err = s.lay(ctx, c.Name, &source{vault: from.vault, lineage: from.lineage, spared: true, whole: true, hot: choice.Copy != nil && s.mayLeaveCold()})
 			slices.SortStableFunc(s.All, func(a, b *Copy) int { return s.wholeFirst(a) - s.wholeFirst(b) })
 		case choice.Copy != nil:
+			choice.Lacking = from.lacking
 			return choice, nil
 		default:
 			c.Held, err = s.Count(from.dir)
 		}
 		if err != nil {
-			return Choice{}, &Unreadable{c.Name, err}
+			return Choice{}, &Unreadable{Name: c.Name, Err: err}
 		}
 	}
 }
@@ -251,25 +355,12 @@ func (s *Set) mayLeaveCold() bool {
 	return s.LeavesCold && s.kept != nil
 }
 
-// coldSources are the copies that may have what a replica that was filling in its cold files still lacked.
-func (s *Set) coldSources() (all []cold.Source) {
-	if s.Archive != nil {
-		all = append(all, s.Archive.Read)
-	}
-	for _, c := range s.All {
-		switch from := s.sources[c]; {
-		case from.vault != nil:
-			all = append(all, from.vault.Parts(*from.lineage).Read)
-		case from.dir != "":
-			all = append(all, func(p transfer.Part) []byte { return raftgroup.ReadPart(s.FS, from.dir, p) })
-		}
-	}
-	return all
-}
-
-// wholeFirst orders copies so that, of two that are equal, the one that has been read already is chosen.
+// wholeFirst orders copies so that, of two that are equal, the one that has been read already is chosen, unless it lacks part of a file.
 func (s *Set) wholeFirst(c *Copy) int {
-	if s.sources[c].whole {
+	switch from := s.sources[c]; {
+	case len(from.lacking) > 0:
+		return 2
+	case from.whole:
 		return 0
 	}
 	return 1
@@ -292,7 +383,7 @@ func (s *Set) checkGaps(choice Choice) error {
 			covered = covered || from.Index >= g.shown
 		}
 		if !covered {
-			return &Unreadable{g.name, g.describe()}
+			return &Unreadable{g.name, g.describe(), choice.Copy}
 		}
 	}
 	return nil
@@ -316,8 +407,13 @@ func (s *Set) Restore(choice Choice, dir string, slot network.Slot, listed netwo
 		return err
 	}
 	from := s.sources[choice.Copy]
-	return raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
+	spares := s.spares()
+	err = raftgroup.Restore(s.FS, dir, raftgroup.Restoration{
 		From: from.dir, Take: from.vault != nil, Slot: slot, Replicas: listed.End(), Vacant: ^listed, Lineage: uint64(restore.Life),
-		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command, Sources: s.coldSources(), Stored: s.stored(),
+		Mark: ledger.TailMark(), Doubt: choice.Committed + 1, Entry: command, Sources: spares.Sources, Stored: s.stored(), MayLack: s.listed(),
 	})
+	if unanswered := spares.Unanswered(); err != nil && unanswered != nil {
+		return unanswered
+	}
+	return err
 }

@@ -69,20 +69,36 @@ func checkLocal(path string) error {
 
 var errNoBackup = errors.New("not a whole backup")
 
-// VerifyBackup describes the backup in dir, once it has read all of it and found it whole.
-func VerifyBackup(ctx context.Context, dir string) (b Backup, err error) {
+// describeBackup reads only the description.
+func describeBackup(dir string) (b Backup, err error) {
 	if err := checkLocal(dir); err != nil {
 		return b, err
 	}
-	if err = ReadTOML(filepath.Join(dir, backupFile), &b); errors.Is(err, os.ErrNotExist) {
-		return b, fmt.Errorf("%s is %w, which has a %s", dir, errNoBackup, backupFile)
-	}
-	switch {
+	switch err = ReadTOML(filepath.Join(dir, backupFile), &b); {
+	case errors.Is(err, os.ErrNotExist):
+		err = fmt.Errorf("%s is %w, which has a %s", dir, errNoBackup, backupFile)
 	case err != nil:
 	case b.Checksum != nil && *b.Checksum != b.sum():
 		err = disk.Corruptf("%s fails its checksum", backupFile)
 	case b.Made.IsZero() || b.Lineage != "" && b.Checksum == nil:
 		err = disk.Corruptf("%s is cut short", backupFile)
+	}
+	return b, err
+}
+
+// LineageOfBackup gives the lineage with the last command of the backup in dir, which is laid out as a vault.
+func LineageOfBackup(dir string) (uint64, error) {
+	b, err := describeBackup(dir)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(b.Lineage, 16, 64)
+}
+
+// VerifyBackup describes the backup in dir, once it has read all of it and found it whole.
+func VerifyBackup(ctx context.Context, dir string) (b Backup, err error) {
+	switch b, err = describeBackup(dir); {
+	case err != nil:
 	case b.Lineage != "":
 		err = b.verifyVault(ctx, dir)
 	default:

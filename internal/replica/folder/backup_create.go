@@ -188,10 +188,11 @@ func (r *Replica) addTo(ctx context.Context, to string, withTail bool, least uin
 		}
 	}
 	var sources []cold.Source
-	if r.Outpost().Archive != "" {
-		sources = r.ColdSources()
+	losses := r.losses(ctx, lineage)
+	if r.Outpost().Archive != "" || losses.Any() {
+		sources = r.ColdSources(ctx)
 	}
-	added, err := v.Add(ctx, own, vfs.Default, r.DataDir, withTail, sources...)
+	added, err := v.Add(ctx, own, vfs.Default, r.DataDir, withTail, losses, sources...)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (r *Replica) NewCopies(ctx context.Context, scratch string, discard []strin
 		s.discard[name] = false
 	}
 	s.Set = copies.Set{FS: interruptible{vfs.Default, ctx}, Home: r.Home, Scratch: scratch, Discarded: s.discarded}
-	if archive, err := r.openArchive(); err == nil { // without it, the restore takes the archived files from some other copy, or says that there is none
+	if archive, err := r.openArchive(ctx); err == nil { // without it, the restore takes the archived files from some other copy, or says that there is none
 		s.Archive = &archive
 	}
 	return s
@@ -120,11 +120,7 @@ func (s *Copies) AddVaultAt(ctx context.Context, place string) error {
 	if s.discarded(place) {
 		return nil
 	}
-	var b Backup
-	store, err := vault.At(place)
-	if err == nil {
-		b, err = s.replica.findVault(store)
-	}
+	b, err := s.replica.findVault(ctx, place)
 	if err != nil {
 		return &copies.Unreadable{Name: place, Err: err}
 	}
@@ -176,7 +172,8 @@ func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (opened Op
 	if err != nil || b.vault == nil {
 		return OpenedCopy{Data: b.data, Others: SetAsideIn(name)}, err
 	}
-	s := copies.Set{FS: vfs.Default, Home: r.Home, Scratch: scratch, Discarded: func(name string) bool { return strings.HasSuffix(name, copies.GapSuffix) }}
+	s := copies.Set{FS: vfs.Default, Home: r.Home, Scratch: scratch, Disks: r.ColdSources(ctx)}
+	s.Discarded = func(name string) bool { return strings.HasSuffix(name, copies.GapSuffix) }
 	if err := s.AddVault(ctx, whole, b.vault); err != nil {
 		return opened, err
 	}
@@ -207,15 +204,13 @@ func (r *Replica) OpenCopy(ctx context.Context, name, scratch string) (opened Op
 	return opened, nil
 }
 
-// findCopy takes the outpost's vault, a backup, the folder of a vault, or the data folder inside a replica's folder.
+// findCopy takes the outpost's vault, a backup, the folder or the bucket of a vault, or the data folder inside a replica's folder.
 // Only a backup has a Made.
 func (r *Replica) findCopy(ctx context.Context, name string) (Backup, error) {
 	if name == VaultName && r.Network.Outposts[r.Home].HasVault() {
-		store, err := r.VaultStore()
-		if err != nil {
-			return Backup{}, err
-		}
-		return r.findVault(store)
+		return r.findVault(ctx, vault.Resolve(filepath.Dir(r.Dir), r.Outpost().Vault))
+	} else if vault.IsBucket(name) {
+		return r.findVault(ctx, name)
 	}
 	b, err := VerifyBackup(ctx, name)
 	if err == nil {
@@ -226,13 +221,25 @@ func (r *Replica) findCopy(ctx context.Context, name string) (Backup, error) {
 	}
 	store := vault.Folder(vfs.Default, name)
 	if _, kind, _ := vault.Identify(store); kind == vault.KindVault {
-		return r.findVault(store)
+		return r.openVault(ctx, store)
 	}
 	return r.findData(name, err)
 }
 
-func (r *Replica) findVault(store vault.Store) (b Backup, err error) {
-	if b.vault, err = vault.Open(store, vault.OwnerOf(r.Network, r.Home)); err == nil {
+func (r *Replica) findVault(ctx context.Context, place string) (Backup, error) {
+	store, err := vault.At(place)
+	if err != nil {
+		return Backup{}, err
+	}
+	b, err := r.openVault(ctx, store)
+	if err == nil && b.vault.Kind != vault.KindVault { // a backup is checked against its description, which is read as a file
+		err = fmt.Errorf("%s holds a %s, and not a vault", store, b.vault.Kind)
+	}
+	return b, err
+}
+
+func (r *Replica) openVault(ctx context.Context, store vault.Store) (b Backup, err error) {
+	if b.vault, err = vault.Open(vault.Patient(ctx, store), vault.OwnerOf(r.Network, r.Home)); err == nil {
 		b.vault.Parallel = inParallel
 	}
 	return b, err

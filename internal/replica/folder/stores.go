@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"path/filepath"
@@ -36,7 +37,7 @@ func domainOf(location string) string {
 }
 
 // openArchive fails if the outpost has none.
-func (r *Replica) openArchive() (vault.Archive, error) {
+func (r *Replica) openArchive(ctx context.Context) (vault.Archive, error) {
 	store, err := r.ArchiveStore()
 	if store == nil && err == nil {
 		err = vault.ErrMissing
@@ -44,5 +45,5 @@ func (r *Replica) openArchive() (vault.Archive, error) {
 	if err != nil {
 		return vault.Archive{}, err
 	}
-	return vault.OpenArchive(store, vault.OwnerOf(r.Network, r.Home))
+	return vault.OpenArchive(vault.Patient(ctx, store), vault.OwnerOf(r.Network, r.Home))
 }

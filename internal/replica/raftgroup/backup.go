@@ -68,10 +68,12 @@ type Restoration struct {
 	Mark []byte
 	// Doubt, unless it is 0, is the first entry that may not have been committed, whatever From says.
 	Doubt uint64
-	// Sources have what From lacks of its cold files, if its replica was still filling those in. A copy that is taken may go on lacking them.
+	// Sources have what From lacks of its files, because they are damaged or its replica was still filling them in. A copy that is taken may go on lacking them.
 	Sources []cold.Source
 	// Stored, if set, reports whether the new group's stores have an archived file. Any other is copied from the Sources, and is archived no more.
 	Stored func(transfer.File) bool
+	// MayLack, if set, reports whether the new group may go without what no source has of a cold file.
+	MayLack func(transfer.File) bool
 	// Take moves the snapshot's files out of From, unread, where they would be checked and copied. It is for a copy that was just made on the same disk.
 	Take bool
 }
@@ -94,12 +96,12 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range network.Slotted(ms) {
 		ms[slot].learner, ms[slot].vacant = slot != r.Slot, r.Vacant.Has(slot)
 	}
-	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take, sources: r.Sources, stored: r.Stored}
+	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take, sources: r.Sources, stored: r.Stored, mayLack: r.MayLack}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
 		}
-	} else if _, err := c.copy(folder{fs, r.From}, target); err != nil {
+	} else if err := c.copyOrMend(folder{fs, r.From}, target); err != nil {
 		return fmt.Errorf("restore from %s: %w", r.From, err)
 	}
 	return target.writeIdentity(identity{lineage: r.Lineage, id: ms[r.Slot].id, replicas: r.Replicas})
@@ -118,10 +120,12 @@ func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) e
 type copying struct {
 	wholeLog bool
 	// asItIs takes a log that lacks its end, for a copy that is only read.
-	asItIs  bool
-	take    bool
-	sources []cold.Source
-	stored  func(transfer.File) bool
+	asItIs          bool
+	take            bool
+	sources         []cold.Source
+	stored, mayLack func(transfer.File) bool
+	// mends checks each extent by itself, and takes the damaged ones from the sources.
+	mends bool
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
 	doubt       uint64
@@ -139,6 +143,19 @@ func (c copying) fromGenesis(to folder) error {
 	return to.writeSnapshot(&stored{members: c.members})
 }
 
+// copyOrMend gives the first damage if the sources can't make up for it.
+func (c copying) copyOrMend(from, to folder) error {
+	_, damage := c.copy(from, to)
+	if within(from.dir, damagedFile(damage)) == "" || c.take {
+		return damage
+	}
+	c.mends = true
+	if _, err := c.copy(from, to); !errors.Is(err, disk.ErrCold) {
+		return err
+	}
+	return damage
+}
+
 // copy writes the snapshot last, so an interrupted copy is never mistaken for a complete one.
 func (c copying) copy(from, to folder) (index uint64, err error) {
 	s, err := from.readSnapshot(from.path(snapshotName))
@@ -148,6 +165,9 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 	lacked, err := cold.Lacked(from.fs, from.state(s.generation), s.files)
 	if err != nil {
 		return 0, err
+	}
+	if c.mends {
+		lacked = slices.DeleteFunc(slices.Clone(s.files), func(f transfer.File) bool { return f.Extents.Bytes == 0 })
 	}
 	_, whole := transfer.Split(s.files, lacked)
 	files, err := transfer.Pin(from.fs, from.state(s.generation), whole)
@@ -181,20 +201,24 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 // complete copies the files that the source lacks, but for those that may stay archived.
 func (c copying) complete(from, to folder, s *stored, lacked []transfer.File) (err error) {
 	left := map[string]bool{}
+	var partial []transfer.File
 	for _, f := range lacked {
 		if left[f.Name] = f.Archived && c.stored != nil && c.stored(f); left[f.Name] {
 			err = cold.Place(to.fs, to.state(0), []transfer.File{f})
 		} else {
 			err = cold.Complete(from.fs, from.state(s.generation), to.state(0), f, c.sources)
 		}
-		if err != nil {
+		if errors.Is(err, disk.ErrCold) && f.MayWait() && c.mayLack != nil && c.mayLack(f) {
+			f.Archived = false
+			partial = append(partial, f)
+		} else if err != nil {
 			return err
 		}
 	}
 	for i, f := range s.files {
 		s.files[i].Archived = left[f.Name]
 	}
-	return nil
+	return cold.Defer(to.fs, to.state(0), partial)
 }
 
 func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64, err error) {

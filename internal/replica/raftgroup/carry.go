@@ -38,6 +38,24 @@ func ReadPart(fs vfs.FS, dir string, p transfer.Part) []byte {
 	return transfer.ReadPart(fs, fs.PathJoin(dir, retainedName), p, nil)
 }
 
+// CommittedIn gives the entries from first to last if the copy in dir knows them all to be committed, and otherwise nil.
+func CommittedIn(fs vfs.FS, dir string, first, last uint64) (entries []*pb.Entry) {
+	_ = folder{fs, dir}.inspect(func(_ *stored, log *raftlog.Log, commit, _ uint64) error { // a copy that can't be read has none
+		for log.Base().Index < first && first <= last && last <= commit {
+			some, err := log.Entries(first, last+1, maxApplyingBytes)
+			if err != nil {
+				return err
+			}
+			entries, first = append(entries, some...), first+uint64(len(some))
+		}
+		return nil
+	})
+	if first <= last {
+		return nil
+	}
+	return entries
+}
+
 // HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.
 // Cold files are the exception: they are many, seldom read and hardly ever deleted, so each is opened only when it is read.
 type HeldSnapshot struct {
@@ -232,6 +250,15 @@ func StateIn(description []byte) ([]byte, error) {
 	return s.state, nil
 }
 
+// FilesIn gives the files in the content of a HeldSnapshot's Description.
+func FilesIn(description []byte) ([]transfer.File, error) {
+	s, err := decodeDescription(description)
+	if err != nil {
+		return nil, err
+	}
+	return s.files, nil
+}
+
 func (l *Layer) decode(description []byte) (*stored, error) {
 	s, err := decodeDescription(description)
 	if err == nil && s.point != l.log.Base() {
@@ -268,6 +295,21 @@ func (l *Layer) Defer(description []byte, may func(transfer.File) bool) (left ma
 	}
 	l.left = left
 	return left, errors.Join(disk.MakeDir(l.to.fs, l.to.state(0)), cold.Defer(l.to.fs, l.to.state(0), later))
+}
+
+// Lack notes that some cold files have been written only in part. The replica that is restored from the copy keeps asking for the rest.
+func (l *Layer) Lack(description []byte, names []string) error {
+	s, err := l.decode(description)
+	if err != nil {
+		return err
+	}
+	var lacked []transfer.File
+	for _, f := range s.files {
+		if f.Archived = f.Archived && l.left[f.Name]; l.left[f.Name] || slices.Contains(names, f.Name) {
+			lacked = append(lacked, f)
+		}
+	}
+	return cold.Defer(l.to.fs, l.to.state(0), lacked)
 }
 
 // Finish ends the copy with the content of a HeldSnapshot's Description.

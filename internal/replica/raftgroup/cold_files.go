@@ -79,6 +79,17 @@ func (g *Group) AwaitCold(miss *disk.ColdRead, patience time.Duration, done func
 	g.cold.Await(miss, 0, patience, done)
 }
 
+// Lacked lists the files of the newest snapshot that are still being fetched.
+func (g *Group) Lacked() (lacked []transfer.File) {
+	l := g.Listing()
+	for i := 0; i < len(l.Files) && l.fs.Lacking() > 0; i++ {
+		if f := l.Files[i]; !f.Archived && g.cold.lacks(l.dir, f.Name) {
+			lacked = append(lacked, f)
+		}
+	}
+	return lacked
+}
+
 // Missed says that the machine has stopped on a disk.ColdRead.
 func (g *Group) Missed(err error) {
 	if r := g.serving.Load(); r != nil {
@@ -104,6 +115,7 @@ func (c *coldFiles) mayFill() bool {
 
 // donors lists what the replica has retained, and the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
 // An archived file is in the archive and the vault. A peer has it only until its next snapshot, and it means nothing if one doesn't.
+// The archive may have any other file too, since a restore forgets which had left.
 func (c *coldFiles) donors(archived bool) (donors []cold.Donor) {
 	g, lineage := c.g, c.lineage
 	s := g.status.Load()
@@ -134,7 +146,11 @@ func (c *coldFiles) donors(archived bool) (donors []cold.Donor) {
 	if add(s.Leader); g.config.ReadVault != nil {
 		donors = append(donors, cold.Donor{Name: "vault", Ask: g.mender.vault(lineage)})
 	}
-	return append(donors, partial...)
+	donors = append(donors, partial...)
+	if !archived && g.config.ReadArchive != nil {
+		donors = append(donors, cold.Donor{Name: "archive", Ask: g.mender.store(g.config.ReadArchive)})
+	}
+	return donors
 }
 
 // closeAndFetch reports whether it has taken on an error. It runs on the Raft loop.

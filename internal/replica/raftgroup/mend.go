@@ -162,7 +162,7 @@ func (m *mender) mend(r *replica, path string, donors []transfer.Donor, wanted f
 	}
 }
 
-// donors lists the peers that are up, then the others, and then the vault. It runs on the Raft loop.
+// donors lists the peers that are up, then the others, and then the vault and the archive. It runs on the Raft loop.
 func (m *mender) donors(r *replica) []transfer.Donor {
 	g, lineage := m.g, r.identity.lineage
 	var up, down []transfer.Donor
@@ -176,6 +176,9 @@ func (m *mender) donors(r *replica) []transfer.Donor {
 	}
 	if g.config.ReadVault != nil {
 		down = append(down, m.vault(lineage))
+	}
+	if g.config.ReadArchive != nil {
+		down = append(down, m.store(g.config.ReadArchive))
 	}
 	return append(up, down...)
 }

@@ -120,3 +120,8 @@ func Reached(members Members, slot network.Slot) bool {
 		return m.Slot != slot && m.Role != RoleUnreachable && m.Unreached&(1<<slot) == 0
 	}) != 0
 }
+
+// Fetching picks those of the replicas that lack cold files which may still get them. The others lack only what the vault lists as lost.
+func Fetching(members Members, lacking network.SlotSet) network.SlotSet {
+	return lacking &^ members.Where(func(m Member) bool { return m.Vault.LacksOnlyLost })
+}

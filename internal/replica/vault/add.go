@@ -37,13 +37,13 @@ type Added struct {
 // Add adds to a backup what it lacks of the data in dir, which is of the given lineage. A replica may be running from dir.
 // withTail adds the entries that the disk doesn't know to be committed. Add reads all of the snapshot, and all of
 // the backup that the result relies on, and replaces what is damaged. Nothing else may write to the backup meanwhile.
-// The sources have the files that have left dir, so that the backup is whole by itself.
-func (v *Vault) Add(ctx context.Context, l Lineage, fs vfs.FS, dir string, withTail bool, sources ...cold.Source) (added Added, err error) {
+// The sources have the files that have left dir, so that the backup is whole by itself, but for the losses.
+func (v *Vault) Add(ctx context.Context, l Lineage, fs vfs.FS, dir string, withTail bool, losses Losses, sources ...cold.Source) (added Added, err error) {
 	if _, err := openAs(v.store, v.Owner, KindBackup); err != nil {
 		return added, err
 	}
 	for range addAttempts {
-		a := adder{ctx: ctx, vault: v, lineage: l, withTail: withTail, sources: sources, Added: Added{Bytes: added.Bytes}}
+		a := adder{ctx: ctx, vault: v, lineage: l, withTail: withTail, losses: losses, sources: sources, Added: Added{Bytes: added.Bytes}}
 		err = a.add(fs, dir)
 		if added = a.Added; a.logDone || !damaged(err) && !errors.Is(err, os.ErrNotExist) {
 			break
@@ -57,6 +57,7 @@ type adder struct {
 	vault    *Vault
 	lineage  Lineage
 	withTail bool
+	losses   Losses
 	sources  []cold.Source
 	// serial is above every number that the lineage's objects have been written under, so it makes new names.
 	serial  uint64
@@ -182,7 +183,7 @@ func (a *adder) compare(log *raftlog.Log, names []logName, snapshot uint64) (has
 
 func (a *adder) addSnapshot(held *raftgroup.HeldSnapshot) error {
 	v := a.vault
-	plan := uploadPlan{lineage: a.lineage.ID, number: a.serial, extentBytes: extentBytes}
+	plan := uploadPlan{lineage: a.lineage.ID, number: a.serial, extentBytes: extentBytes, losses: a.losses}
 	own, err := v.listSnapshots(plan.lineage)
 	if plan.bases = own[:min(len(own), 1)]; err == nil && len(own) == 0 {
 		plan.bases, err = v.foreignBases(a.lineage)

@@ -43,6 +43,12 @@ type extentWalk struct {
 func (w *extentWalk) ended() bool         { return len(w.files) == 0 }
 func (w *extentWalk) part() transfer.Part { return w.files[0].Extent(w.extent) }
 
+// isLost reports whether the next extent is among some losses.
+func (w *extentWalk) isLost(losses Losses) bool {
+	p := w.part()
+	return losses.Has(&w.files[0], p.Offset, p.Size)
+}
+
 func (w *extentWalk) advance() {
 	if w.extent++; w.extent == len(w.files[0].Extents.Sums) {
 		w.files, w.extent = w.files[1:], 0
@@ -81,6 +87,9 @@ func (a *archivist) scrubIfDue(listing *raftgroup.Listing, pins *archiving.State
 		return false, nil
 	}
 	_, err := a.archive.get(s.left.part())
+	if damaged(err) && s.left.isLost(a.losses.Losses) {
+		err = nil
+	}
 	if damaged(err) {
 		a.Log.Error("the archive is damaged; checking all of it", "err", err)
 		return true, nil
@@ -107,7 +116,11 @@ func (a *archivist) check(listing *raftgroup.Listing, pins *archiving.State) (_ 
 		return &archiving.Command{Whole: making}, 0, nil
 	}
 	err := a.archive.secure(s.left.part(), a.readerOf(listing))
-	if _, unread := errors.AsType[unreadError](err); unread {
+	_, unread := errors.AsType[unreadError](err)
+	if unread && s.left.isLost(a.losses.Losses) {
+		unread, err = false, nil
+	}
+	if unread {
 		if s.unreadSince == nil {
 			s.unreadSince = &now
 		}

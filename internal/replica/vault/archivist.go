@@ -55,6 +55,7 @@ type archivist struct {
 	retryAt time.Duration
 	scrub   archiveScrub
 	releaser
+	losses knownLosses
 }
 
 func newArchivist(s *site) *archivist {
@@ -122,6 +123,7 @@ func (a *archivist) step() {
 // lead does a little of what is due. It gives a command to commit, or else the pause until its next turn.
 func (a *archivist) lead(v *View, pins *archiving.State) (_ *archiving.Command, pause time.Duration, err error) {
 	listing := a.pins.Listing()
+	_ = a.losses.follow(a.site, v) // the vault's trouble is not the archive's, and the last losses that were read still hold
 	switch {
 	case listing.Lineage != v.Lineage:
 		return nil, retryEvery, nil

@@ -101,7 +101,7 @@ func TestFilesWithOneChecksumAreToldApart(t *testing.T) {
 		o := newOutpost(t, seed)
 		o.commit(10)
 		o.snapshot()
-		must(v.Add(context.Background(), vault.Lineage{ID: uint64(seed)}, o.fs, "/data", false))
+		must(v.Add(context.Background(), vault.Lineage{ID: uint64(seed)}, o.fs, "/data", false, vault.Losses{}))
 		if got, _, err := restored(v, uint64(seed)); err != nil || !bytes.Equal(got, o.content) {
 			t.Fatalf("lineage %d was restored with another's file: %v", seed, err)
 		}

@@ -65,8 +65,8 @@ func (v *Vault) lists(snapshot SnapshotName, files []transfer.File) (bool, error
 	return true, nil
 }
 
-// Lister gives the test of whether one of the vault's snapshots lists a file, with the same content. It reads each list once, and no file.
-func (v *Vault) Lister() func(*transfer.File) bool {
+// Lister gives the test of whether one of the vault's snapshots lists a file with the same content, and whether none of it is lost. It reads each list once, and no file.
+func (v *Vault) Lister() func(*transfer.File) (listed, whole bool) {
 	listed, read := map[uint64]bool{}, map[settled]bool{}
 	note := func(files []file) {
 		for _, f := range files {
@@ -88,5 +88,8 @@ func (v *Vault) Lister() func(*transfer.File) bool {
 			}
 		}
 	}
-	return func(f *transfer.File) bool { return listed[markOf(f.Name, contentOf(f))] }
+	return func(f *transfer.File) (bool, bool) {
+		whole := listed[markOf(f.Name, contentOf(f))]
+		return whole || listed[markOf(f.Name, partOf(contentOf(f)))], whole
+	}
 }

@@ -9,12 +9,14 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // Replica is what a Keeper needs of the replica that it runs in. Only HoldSnapshot may block.
@@ -29,6 +31,9 @@ type Replica interface {
 	// FetchCommitted and HoldSnapshot are raftgroup's.
 	FetchCommitted(first, last uint64, maxBytes int64, done func(raftgroup.Extent, func() ([]*pb.Entry, error)))
 	HoldSnapshot() (*raftgroup.HeldSnapshot, error)
+	// AwaitCold is raftgroup's too. Lacked lists the cold files that the replica is still fetching.
+	AwaitCold(miss *disk.ColdRead, patience time.Duration, done func(fetched bool))
+	Lacked() []transfer.File
 	// Reports gives what each replica last said of itself. It is empty for one that is not heard.
 	Reports() network.BySlot[Report]
 }
@@ -40,8 +45,10 @@ type View struct {
 	State shipping.State
 	// Leading says that it is the leader and has applied all earlier commands, and Ships that its ledger's format has the vault's part.
 	Leading, Ships bool
-	Term           uint64
-	Applied        uint64
+	// ListsLosses says that every replica can read a snapshot with lost extents.
+	ListsLosses bool
+	Term        uint64
+	Applied     uint64
 	// Leader is the leader's slot, or -1.
 	Leader network.Slot
 	// Restores counts the outpost's restores, with the one that it is Recovering from. RestoredAt dates the last.
@@ -109,7 +116,7 @@ const (
 	retryEvery = time.Second
 )
 
-// MemoryBound is the most that a Keeper holds of objects: one each for the upload and the read-back, and a log object
+// MemoryBound is the most that a Keeper holds of objects: one each for the upload and the read-back, and a log object's worth
 // both as entries and encoded. A bucket copies each of the two that are being put. A single command of over 4 MiB adds
 // three times its size. Listings and manifests add some hundred bytes for each object.
 const MemoryBound = 3*extentBytes + 3*logObjectBytes

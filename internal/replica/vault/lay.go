@@ -1,7 +1,6 @@
 package vault
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,11 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/ledger/shipping"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
-	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // ErrNoSnapshot means that a lineage's first snapshot never reached the vault, so nothing of it can be restored.
@@ -82,27 +79,47 @@ type Laid struct {
 	Shown uint64
 	// Damage describes the objects that were passed over. Other objects may have made up for them.
 	Damage []error
+	// FellBack says that a newer snapshot was passed over. Lacking names the cold files of which no copy has some part.
+	FellBack bool
+	Lacking  []string
+}
+
+// Reader lays out a lineage of one vault or backup. That settles the history, whose bytes may then come from any copy.
+type Reader struct {
+	*Vault
+	Spares *Spares
+	// MayLack lets a cold file go without the extents that no copy has, as it always does without those that are recorded as lost.
+	MayLack bool
+}
+
+// alone reads a vault with no other copy.
+func (v *Vault) alone() Reader { return Reader{Vault: v, Spares: new(Spares)} }
+
+// Lay is Reader.Lay with no other copy.
+func (v *Vault) Lay(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+	return v.alone().Lay(ctx, lineage, fs, dir)
 }
 
 // Lay writes all that can be restored of a lineage to dir, as raftgroup.Salvage would have written it.
 // It falls back on an older snapshot if the newest is damaged, and then on an ancestor's. If none is whole, the error wraps disk.ErrCorrupt.
-func (v *Vault) Lay(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+func (v Reader) Lay(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
 	return v.read(ctx, lineage, true, layerIn(fs, dir))
 }
 
 // LayLog is Lay without the snapshot's files. That is quick, and enough for raftgroup.Scan.
-func (v *Vault) LayLog(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+func (v Reader) LayLog(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
 	return v.read(ctx, lineage, false, layerIn(fs, dir))
 }
 
 // Verify reads all that Lay would, and writes nothing.
 func (v *Vault) Verify(ctx context.Context, lineage uint64) (Laid, error) {
-	return v.read(ctx, lineage, true, func(raftlog.Point) (layer, error) { return discard{}, nil })
+	return v.alone().read(ctx, lineage, true, func(raftlog.Point) (layer, error) { return discard{}, nil })
 }
 
 // layer is where a copy goes: a raftgroup.Layer.
 type layer interface {
 	Create(name string) (io.WriteCloser, error)
+	Lack(description []byte, names []string) error
 	Append(entries []*pb.Entry, committed bool) error
 	Finish(description []byte) error
 	Abandon() error
@@ -118,10 +135,11 @@ func (discard) Create(string) (io.WriteCloser, error) { return discard{}, nil }
 func (discard) Write(data []byte) (int, error)        { return len(data), nil }
 func (discard) Close() error                          { return nil }
 func (discard) Append([]*pb.Entry, bool) error        { return nil }
+func (discard) Lack([]byte, []string) error           { return nil }
 func (discard) Finish([]byte) error                   { return nil }
 func (discard) Abandon() error                        { return nil }
 
-func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin func(raftlog.Point) (layer, error)) (Laid, error) {
+func (v Reader) read(ctx context.Context, lineage uint64, withFiles bool, begin func(raftlog.Point) (layer, error)) (Laid, error) {
 	snapshots, log, err := v.survey(lineage)
 	if err != nil {
 		return Laid{}, err
@@ -129,10 +147,10 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 	laid := Laid{Shown: shown(snapshots, log)}
 	first := func(snapshots []SnapshotName, log []logName) (found bool, _ error) {
 		for _, name := range snapshots {
-			r := &reading{ctx: ctx, vault: v, lineage: lineage, name: name, withFiles: withFiles}
+			r := &reading{fileReading: fileReading{ctx: ctx, Reader: v, name: name}, lineage: lineage, withFiles: withFiles}
 			switch err := r.run(log, begin); {
 			case err == nil:
-				laid = Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...)}
+				laid = Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...), len(laid.Damage) > 0, r.lacking}
 				return true, nil
 			case !damaged(err):
 				return false, err
@@ -152,7 +170,7 @@ func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin 
 	case found || err != nil:
 		return laid, err
 	case len(laid.Damage) == 0:
-		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v)
+		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v.Vault)
 	}
 	return laid, fmt.Errorf("no snapshot in %s is whole: %w", v, laid.Damage[0])
 }
@@ -190,11 +208,9 @@ func (v *Vault) inherited(lineage uint64, log []logName) (snapshots []SnapshotNa
 
 // reading reads one snapshot and the log after it.
 type reading struct {
-	ctx   context.Context
-	vault *Vault
+	fileReading
 	// lineage is the one that is read. The snapshot may be an ancestor's.
 	lineage   uint64
-	name      SnapshotName
 	withFiles bool
 	to        layer
 	// left has the files that stay in the vault.
@@ -206,22 +222,22 @@ type reading struct {
 }
 
 func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) error {
-	m, err := r.vault.getManifest(r.name)
+	err := r.open()
 	if err != nil {
 		return err
 	}
-	var description bytes.Buffer
-	if err := r.copyFile(&description, m.Files[0]); err != nil {
-		return err
-	}
-	r.last = raftlog.Point{Term: m.Term, Index: r.name.Index}
+	r.last = raftlog.Point{Term: r.manifest.Term, Index: r.name.Index}
 	if r.to, err = begin(r.last); err != nil {
 		return err
 	}
 	if r.withFiles {
-		if m, err = r.wanted(m, description.Bytes()); err == nil {
-			err = r.vault.eachFile(m, r.layFile)
+		var m *manifest
+		if m, err = r.wanted(r.manifest, r.description); err == nil {
+			err = r.layFiles(m, r.create)
 		}
+	}
+	if err == nil && len(r.lacking) > 0 {
+		err = r.to.Lack(r.description, r.lacking)
 	}
 	if err == nil {
 		err = r.layLog(log)
@@ -232,40 +248,19 @@ func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) e
 	if err != nil {
 		return errors.Join(err, r.to.Abandon())
 	}
-	return r.to.Finish(description.Bytes())
+	return r.to.Finish(r.description)
 }
 
-func (r *reading) layFile(f file) error {
-	if r.left[f.Name] {
-		return nil
+func (r *reading) create(name string) (io.WriteCloser, error) {
+	if r.left[name] {
+		return nil, nil
 	}
-	out, err := r.to.Create(f.Name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(r.copyFile(out, f), out.Close())
-}
-
-func (r *reading) copyFile(to io.Writer, f file) error {
-	var seen transfer.File
-	for _, e := range f.Extents {
-		data, err := r.vault.getExtent(e)
-		if err = cmp.Or(err, r.ctx.Err()); err == nil {
-			_, err = io.MultiWriter(&seen, to).Write(data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if seen.Sum != f.Sum {
-		return disk.Corruptf("the file %q of %s in %s fails its checksum", f.Name, r.name, r.vault)
-	}
-	return nil
+	return r.to.Create(name)
 }
 
 // layTail adds the best tail that continues the committed log: the one whose last entry has the highest term, and then the longest.
 func (r *reading) layTail() error {
-	tails, err := list(r.vault, tailShelf, join(r.lineage), "", parseTailName)
+	tails, err := list(r.Vault, tailShelf, join(r.lineage), "", parseTailName)
 	if err != nil {
 		return err
 	}
@@ -273,7 +268,7 @@ func (r *reading) layTail() error {
 		if tail.after.Index > r.commit || tail.last.Index <= r.commit {
 			continue
 		}
-		entries, err := r.vault.getEntries(tail.String(), tail.after.Index+1, tail.last.Index)
+		entries, err := r.getEntries(tail.String(), tail.after.Index+1, tail.last.Index)
 		if err != nil {
 			return err
 		}

@@ -14,12 +14,12 @@ import (
 )
 
 // LayHot is Lay without the cold files, which the restored replicas read from the vault while they serve (R28).
-func (v *Vault) LayHot(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+func (v Reader) LayHot(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
 	return v.LayWithout(ctx, lineage, fs, dir, nil)
 }
 
 // LayWithout is Lay without the archived files that the restored outpost has stored elsewhere. Its disks may have no room for those.
-func (v *Vault) LayWithout(ctx context.Context, lineage uint64, fs vfs.FS, dir string, stored func(transfer.File) bool) (Laid, error) {
+func (v Reader) LayWithout(ctx context.Context, lineage uint64, fs vfs.FS, dir string, stored func(transfer.File) bool) (Laid, error) {
 	return v.read(ctx, lineage, true, func(p raftlog.Point) (layer, error) {
 		l, err := raftgroup.NewLayer(fs, dir, p)
 		return partLayer{l, stored}, err
@@ -93,9 +93,9 @@ func (r *reading) sizesBefore(m, before *manifest) (map[string]int64, error) {
 	}
 	var mu sync.Mutex
 	var failure error
-	r.vault.parallel(len(before.Settled), func(i int) {
+	r.parallel(len(before.Settled), func(i int) {
 		if list := &before.Settled[i]; hasNew[list.List.shard()] || !m.sharesList(before, list.List.shard()) {
-			files, err := r.vault.getSettled(list)
+			files, err := r.getSettled(list)
 			mu.Lock()
 			defer mu.Unlock()
 			if note(files); !damaged(err) {
@@ -108,9 +108,9 @@ func (r *reading) sizesBefore(m, before *manifest) (map[string]int64, error) {
 
 // snapshotBefore gives the last snapshot before this one that can be read, or nil if there is none.
 func (r *reading) snapshotBefore() (*manifest, error) {
-	names, err := r.vault.listSnapshots(r.name.Lineage)
+	names, err := r.listSnapshots(r.name.Lineage)
 	for _, name := range names[slices.Index(names, r.name)+1:] {
-		m, err := r.vault.getManifest(name)
+		m, err := r.getManifest(name)
 		if !damaged(err) {
 			return m, err
 		}

@@ -136,7 +136,7 @@ func TestALineageWithNoSnapshotIsReadOnTopOfItsAncestors(t *testing.T) {
 				}
 			}
 			var got commands
-			_, err = v.read(context.Background(), uint64(len(c.lineages)-1), true, func(raftlog.Point) (layer, error) { return &got, nil })
+			_, err = v.alone().read(context.Background(), uint64(len(c.lineages)-1), true, func(raftlog.Point) (layer, error) { return &got, nil })
 			if !errors.Is(err, c.err) || err == nil && string(got.letters) != c.want {
 				t.Errorf("got %q and %v, want %q and %v", got.letters, err, c.want, c.err)
 			}

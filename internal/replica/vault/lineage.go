@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -32,6 +33,18 @@ func (v *Vault) putLineage(l Lineage, serial uint64) error {
 func (v *Vault) Lineages() ([]Lineage, error) {
 	c, err := v.census()
 	return c.lineages, err
+}
+
+// NewestFirst lists the ids of the vault's lineages, from the last that began.
+func (v *Vault) NewestFirst() (ids []uint64, _ error) {
+	lineages, err := v.Lineages()
+	slices.SortStableFunc(lineages, func(a, b Lineage) int {
+		return cmp.Or(cmp.Compare(len(b.Earlier), len(a.Earlier)), cmp.Compare(b.Restores, a.Restores))
+	})
+	for _, l := range lineages {
+		ids = append(ids, l.ID)
+	}
+	return ids, err
 }
 
 // census is what a vault has besides its log and its files.

@@ -37,6 +37,9 @@ type manifest struct {
 	// Files begins with the snapshot's description, which has no name. The files that have not changed lately are in Settled, in order of shard.
 	Files   []file    `json:"files"`
 	Settled []settled `json:"settled,omitempty"`
+	// Lost counts the extents that are lost, and Word numbers the last word of an operator's that an upload has acted on (losses.go).
+	Lost int    `json:"lost,omitempty"`
+	Word uint64 `json:"word,omitempty"`
 
 	// size is that of the object, if it was read from one.
 	size int64
@@ -102,11 +105,12 @@ func (m *manifest) extents() []extent {
 	return all
 }
 
+// extentsOf leaves out the lost ones, which are no objects.
 func extentsOf(files []file) (all []extent) {
 	for _, f := range files {
 		all = append(all, f.Extents...)
 	}
-	return all
+	return slices.DeleteFunc(all, extent.lost)
 }
 
 // bytes adds up the sizes of all the files.

@@ -87,7 +87,7 @@ func (o *outpost) snapshot() {
 }
 
 func (o *outpost) addTo(v *vault.Vault) (vault.Added, error) {
-	return v.Add(context.Background(), vault.Lineage{ID: lineage}, o.fs, "/data", true)
+	return v.Add(context.Background(), vault.Lineage{ID: lineage}, o.fs, "/data", true, vault.Losses{})
 }
 
 // restored gives the content that a machine would have, started from what the vault lays out, after a power cut.

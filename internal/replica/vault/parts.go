@@ -108,7 +108,9 @@ func (ps *Parts) readListed(p transfer.Part) (part []byte, err error) {
 	from, end, at := p.Offset, p.Offset+p.Size, int64(0)
 	for _, e := range f.Extents {
 		if at < end && at+e.Size > from {
-			if e != ps.last {
+			if e.lost() {
+				return nil, nil
+			} else if e != ps.last {
 				ps.last = extent{}
 				if ps.data, err = ps.vault.getExtent(e); err != nil {
 					return nil, err

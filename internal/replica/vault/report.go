@@ -15,6 +15,8 @@ const hungAfter = 5 * time.Second
 type Report struct {
 	// Lag is the age of the oldest command that a restore from the vault would lack. Only a leader knows it.
 	Lag *time.Duration `json:",omitempty"`
+	// Late says that a vault which was whole under this leader lags by more than is promised, now or again and again.
+	Late bool `json:",omitempty"`
 	// Trouble says why this replica can't use the vault, if it can't.
 	Trouble string `json:",omitempty"`
 	// Reaches says that it can read the vault's marker. Every replica does that, so a leader may be compared with
@@ -29,6 +31,8 @@ type Report struct {
 	Clears *Clearance `json:",omitempty"`
 	// Uploading says that it is sending a snapshot, and getting further.
 	Uploading bool `json:",omitempty"`
+	// LacksOnlyLost says that all the files that it is still fetching are ones that the vault lists part of as lost.
+	LacksOnlyLost bool `json:",omitempty"`
 	// Archive says why this replica can't use the archive, or that the leader is mending it. Stalled says why the leader's last files could not leave.
 	Archive, Stalled string `json:",omitempty"`
 	// Lost is a log entry that the vault has lost, and that has not been read back since. Only a leader knows of one.
@@ -42,8 +46,8 @@ type Report struct {
 // Report doesn't block, even if the store does.
 func (k *Keeper) Report() (r Report) {
 	v, now := k.Replica.View(), k.Runtime.Now()
-	if at := k.shipper.wholeAt.Load(); at != nil && v.Leading {
-		r.Lag = new(max(now-*at, 0))
+	if v.Leading {
+		r.Lag, r.Late = k.shipper.lateness.report(now)
 	}
 	_, looked := k.calls.longestWaits()
 	r.Reaches = k.reached.Load() && looked <= hungAfter
@@ -53,6 +57,7 @@ func (k *Keeper) Report() (r Report) {
 	}
 	r.Uploading, r.Lost = k.uploader.uploading(now, r.Reaches), k.lost.Load()
 	r.Vault, r.Undecided = k.identify(textOf(&k.making)), k.arbiter.report(now)
+	r.LacksOnlyLost = k.uploader.lacksOnlyLost.Load()
 	if err := k.hung(); err != nil {
 		r.Trouble = err.Error()
 	}

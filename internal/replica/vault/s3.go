@@ -25,7 +25,7 @@ const (
 	// A vault is on the outpost's side of the long links, so a server that is slower than that is taken to be stuck.
 	s3Patience    = 15 * time.Second
 	s3SlowestRate = 128 << 10
-	// s3Attempts gets over one dropped connection or busy answer. Longer trouble is the caller's to report.
+	// s3Attempts gets over one dropped connection or busy answer. A replica reports longer trouble, and a command waits it out (patient.go).
 	s3Attempts = 3
 )
 
@@ -70,7 +70,7 @@ func (b *bucket) request(what string, do func(ctx context.Context, allow func(by
 	err := do(ctx, func(bytes int64) { timer.Reset(b.patience + time.Duration(bytes)*time.Second/s3SlowestRate) })
 	switch code := minio.ToErrorResponse(err).Code; {
 	case ctx.Err() != nil: // also without an error, since a listing that is cancelled just ends
-		return fmt.Errorf("%s in %s: %s took too long to answer", what, b, b.client.EndpointURL())
+		return silentError{fmt.Errorf("%s in %s: %s took too long to answer", what, b, b.client.EndpointURL())}
 	case err == nil:
 		return nil
 	case code == minio.NoSuchBucket:
@@ -78,7 +78,7 @@ func (b *bucket) request(what string, do func(ctx context.Context, allow func(by
 	case code == minio.NoSuchKey:
 		err = os.ErrNotExist
 	}
-	return fmt.Errorf("%s in %s: %w", what, b, err)
+	return fmt.Errorf("%s in %s: %w", what, b, markIfMayPass(err))
 }
 
 // Put asks the server to keep an object that it has. Some servers ignore or refuse that, and nothing rests on it.

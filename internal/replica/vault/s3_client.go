@@ -1,13 +1,10 @@
 package vault
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -131,20 +128,3 @@ func (p profileKeys) Retrieve() (credentials.Value, error) { return p.RetrieveWi
 
 // IsExpired leaves it to from how long keys are kept.
 func (profileKeys) IsExpired() bool { return true }
-
-// ownAnswers fails a request whose 404 has no S3 error in it, as a proxy's hasn't. The client would take that for a missing key or bucket.
-type ownAnswers struct{ http.RoundTripper }
-
-func (t ownAnswers) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusNotFound {
-		return response, err
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
-	_ = response.Body.Close() // it was only read
-	if err != nil || xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
-		return nil, errors.New("the answer is a 404 that no S3 server gave, so look at any proxy in between")
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
-}

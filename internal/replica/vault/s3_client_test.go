@@ -27,7 +27,7 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 		status, body = r.statuses[n], "<Error><Code>ConditionalRequestConflict</Code></Error>"
 	}
 	r.hosts = append(r.hosts, request.URL.Host)
-	return &http.Response{StatusCode: status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(body)), Request: request}, nil
+	return &http.Response{StatusCode: status, Header: http.Header{"Etag": {`"1"`}}, Body: io.NopCloser(strings.NewReader(body)), Request: request}, nil
 }
 
 var plainKeys = map[string]string{"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}

@@ -117,6 +117,7 @@ func TestAnAnswerInChunksOrCutOffOnceIsNoDamage(t *testing.T) {
 		var asked atomic.Int32
 		s := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			w.Header().Set("ETag", `"1"`)
 			if asked.Add(1) <= cuts {
 				w.Header().Set("Content-Length", fmt.Sprint(len(want)))
 				fmt.Fprint(w, want[:len(want)/2])

@@ -131,21 +131,3 @@ func (v *Vault) listExtents(s shard) ([]extentName, error) {
 		return n, ok
 	})
 }
-
-// eachFile visits all of a snapshot's files but its description, perhaps several at once.
-func (v *Vault) eachFile(m *manifest, visit func(file) error) error {
-	recent := m.Files[1:]
-	errs := make([]error, len(recent)+len(m.Settled))
-	v.parallel(len(errs), func(i int) {
-		if i < len(recent) {
-			errs[i] = visit(recent[i])
-			return
-		}
-		files, err := v.getSettled(&m.Settled[i-len(recent)])
-		for ; err == nil && len(files) > 0; files = files[1:] {
-			err = visit(files[0])
-		}
-		errs[i] = err
-	})
-	return cmp.Or(errs...)
-}

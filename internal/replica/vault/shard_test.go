@@ -159,15 +159,22 @@ func (a *ageingVault) check() (used map[string]bool) {
 		m, err := a.getManifest(name)
 		a.must(err)
 		got := map[string][]byte{}
-		a.must(a.eachFile(m, func(f file) error {
+		files := m.Files[1:]
+		for _, list := range m.Settled {
+			settled, err := a.getSettled(&list)
+			a.must(err)
+			files = append(files, settled...)
+		}
+		r := &fileReading{ctx: a.t.Context(), Reader: a.alone(), name: name}
+		a.must(r.open())
+		for _, f := range files {
 			var data bytes.Buffer
-			err := (&reading{ctx: a.t.Context(), vault: a.Vault}).copyFile(&data, f)
+			a.must(r.copyFile(&data, f))
 			got[f.Name] = data.Bytes()
 			for _, e := range append(m.extents(), f.Extents...) {
 				used[e.Name] = true
 			}
-			return err
-		}))
+		}
 		if !maps.EqualFunc(got, a.contents[i], bytes.Equal) {
 			a.t.Fatalf("%v gives %d files for %d, or other bytes", name, len(got), len(a.contents[i]))
 		}

@@ -7,11 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger/shipping"
-	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 const shipperName = "log"
@@ -28,8 +25,9 @@ type shipper struct {
 
 	// run is nil until it has compared the vault with the log, and again after any failure.
 	run *shipment
-	// wholeAt is the time up to which the vault is known to have every command. It is set only while this replica leads.
-	wholeAt atomic.Pointer[time.Duration]
+	// idle has the loops that no flight is using.
+	idle     []loop.Loop
+	lateness lateness
 }
 
 // progress says that the vault has the log after from, up to has.
@@ -53,10 +51,14 @@ type shipment struct {
 	// Any copy of the vault that has the one has all that was seen before it was put.
 	newest   string
 	snapshot SnapshotName
+	// flights are the objects on their way. crowded says that no other fits beside them, and failure is why any has failed.
+	flights []*flight
+	crowded bool
+	failure error
 }
 
 func newShipper(s *site, g *guard) *shipper {
-	sh := &shipper{guard: g}
+	sh := &shipper{guard: g, idle: newSenders(s.Runtime)}
 	sh.job = s.newJob(shipperName, sh.step)
 	sh.hurry = loop.Trigger(sh.loop, sh.job.run)
 	return sh
@@ -69,22 +71,30 @@ func (s *shipper) step() {
 	}
 	switch why := cmp.Or(v.State.Halt, s.guard.reason()); {
 	case !v.Leading:
-		s.wholeAt.Store(nil)
-		s.idle(&v, why != "")
+		s.lateness.end()
+		s.follow(&v, why != "")
 	case why != "" && v.State.Halt == "" && v.Ships:
 		s.commit(shipping.Command{Halt: why})
 	case why != "" || !v.Ships && s.passed():
 		s.rest(shipEvery)
 	case s.run == nil:
-		s.wholeAt.CompareAndSwap(nil, new(s.Runtime.Now()-s.Replica.Lacks()))
+		s.lateness.begin(s.Runtime.Now() - s.Replica.Lacks())
 		s.begin(&v)
+	case errors.Is(s.run.failure, errLost): // begin finds how much is lost
+		s.Log.Warn("the log is sent again", "err", s.run.failure)
+		s.lost.CompareAndSwap(0, s.run.has)
+		s.run = nil
+		s.progress.Store(nil)
+		s.rest(shipEvery)
+	case s.run.failure != nil:
+		s.abort(s.run.failure)
 	default:
 		s.ship(&v)
 	}
 }
 
-// idle is the job at a replica that doesn't lead, which has only its check to make. Whoever makes it the leader hurries it.
-func (s *shipper) idle(v *View, halted bool) {
+// follow is the job at a replica that doesn't lead, which has only its check to make. Whoever makes it the leader hurries it.
+func (s *shipper) follow(v *View, halted bool) {
 	switch {
 	case s.passed() || halted:
 		s.mended()
@@ -178,47 +188,52 @@ func (s *shipper) begin(v *View) {
 
 func (s *shipper) ship(v *View) {
 	r, now := s.run, s.Runtime.Now()
+	if r.continues(&v.State) {
+		s.lateness.expect(now)
+	}
 	var last shipping.Mark
 	if marks := v.State.Marks; len(marks) > 0 {
 		last = marks[len(marks)-1]
 	}
-	if r.has < last.Index && last.Index > r.spent {
+	switch {
+	case r.has >= last.Index && v.Applied <= r.has:
+		s.confirm(v, last.Index, now)
+	case r.has >= last.Index:
+		s.confirm(v, last.Index, 0)
+	case !s.hasRoom():
+		s.rest(shipEvery)
+		return
+	case r.reach() < last.Index && last.Index > r.spent:
 		s.send(last)
 		return
 	}
-	if r.has >= last.Index {
-		s.confirm(v, last, now)
-	}
 	due := r.markedAt + shipEvery - now
-	if r.marked == 0 || s.wanted.Load() > r.has {
+	if r.marked == 0 || s.wanted.Load() > r.has && len(r.flights) == 0 {
 		due = 0
 	}
 	switch {
-	case v.Applied <= r.has:
+	case v.Applied <= r.reach():
 		s.rest(shipEvery / 5)
 	case due > 0:
 		s.rest(due)
 	default:
-		s.Replica.Commit(shipping.Command{Mark: &shipping.Progress{From: r.from, Confirmed: r.confirmed, Bytes: r.bytes}}, s.then(func() {
+		progress := &shipping.Progress{From: r.from, Confirmed: r.confirmed, Bytes: r.bytes}
+		s.Replica.Commit(shipping.Command{Mark: progress}, s.then(func() {
 			if marks := s.Replica.View().State.Marks; len(marks) > 0 {
-				r.marked, r.markedAt, r.bytes = marks[len(marks)-1].Index, now, 0
+				r.marked, r.markedAt, r.bytes = marks[len(marks)-1].Index, now, r.bytes-progress.Bytes
 			}
 			s.rest(0)
 		}))
 	}
 }
 
-// confirm notes that the vault has all up to a mark.
-func (s *shipper) confirm(v *View, last shipping.Mark, now time.Duration) {
+// confirm notes that the vault has all up to a mark, and so every command up to a time, unless that is 0.
+func (s *shipper) confirm(v *View, mark uint64, wholeAt time.Duration) {
 	r := s.run
-	r.confirmed = last.Index
+	r.confirmed = mark
 	s.progress.Store(new(r.progress))
-	switch {
-	case !r.continues(&v.State):
-	case v.Applied <= r.has:
-		s.wholeAt.Store(&now)
-	case r.marked == last.Index && r.markedAt > *s.wholeAt.Load():
-		s.wholeAt.Store(new(r.markedAt))
+	if wholeAt > 0 && r.continues(&v.State) {
+		s.lateness.advance(wholeAt, s.Runtime.Now())
 	}
 }
 
@@ -227,74 +242,12 @@ func (p progress) continues(s *shipping.State) bool {
 	return s.Whole() && s.Snapshots[0].Index >= p.from
 }
 
-// send sends the next object under a mark.
-func (s *shipper) send(under shipping.Mark) {
-	r := s.run
-	first := r.has + 1
-	s.Replica.FetchCommitted(first, under.Index, s.Options.LogBytes, func(e raftgroup.Extent, read func() ([]*pb.Entry, error)) {
-		s.loop.Post(func() {
-			switch {
-			case r.has+1 != first || e.Open && e.Lineage != r.lineage:
-				s.rest(0)
-			case read != nil:
-				s.put(under, read)
-			case e.Base >= first:
-				s.Log.Warn("the replica no longer has the log that the vault lacks, so the vault resumes from a snapshot", "lacks", first)
-				r.progress = progress{e.Base, e.Base}
-				s.progress.Store(nil)
-				s.rest(0)
-			default:
-				s.rest(soon)
-			}
-		})
-	})
-}
-
-func (s *shipper) put(under shipping.Mark, read func() ([]*pb.Entry, error)) {
-	r := s.run
-	entries, err := read()
-	if err != nil { // the log has moved on, or its scrub will find the damage
-		s.rest(shipEvery)
-		return
-	}
-	name := logName{lineage: r.lineage, mark: mark{under.Index, under.Digest}, first: r.has + 1, last: r.has + uint64(len(entries))}
-	size, err := r.vault.putEntries(name.String(), entries, r.restsOn(new(s.Replica.View().State))...)
-	if errors.Is(err, errLost) { // begin finds how much is lost
-		s.Log.Warn("the log is sent again", "err", err)
-		s.lost.CompareAndSwap(0, r.has)
-		s.run = nil
-		s.progress.Store(nil)
-		s.rest(shipEvery)
-		return
-	} else if err != nil {
-		s.abort(err)
-		return
-	}
-	s.mended()
-	r.newest = name.String()
-	// A small object counts double, since it takes a whole block of a disk. A quiet outpost then gathers fewer between
-	// snapshots, and its manifests still cost no more than half of its log.
-	r.has, r.bytes = name.last, r.bytes+int64(max(size, min(2*size, 4<<10)))
-	s.rest(0)
-}
-
-// restsOn names the objects that the vault must still have once the next is put, or else that one lies behind a gap.
-func (r *shipment) restsOn(s *shipping.State) (names []string) {
-	if r.newest != "" {
-		names = append(names, r.newest)
-	}
-	if s.Whole() && r.snapshot != snapshotName(r.lineage, s.Snapshots[0]) {
-		r.snapshot = snapshotName(r.lineage, s.Snapshots[0])
-		names = append(names, r.snapshot.String())
-	}
-	return names
-}
-
 // rewind has the log after an index sent again, under a new mark.
 func (s *shipper) rewind(index uint64) {
 	s.loop.Post(func() {
 		if r, marks := s.run, s.Replica.View().State.Marks; r != nil && index < r.has && len(marks) > 0 {
 			r.has, r.spent = max(index, r.from), marks[len(marks)-1].Index
+			r.flights, r.crowded = nil, false // they begin after the gap
 			s.progress.Store(new(r.progress))
 		}
 	})

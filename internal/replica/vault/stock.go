@@ -33,7 +33,7 @@ func (s *stock) list() error {
 
 // usable reports whether an extent of a base is in this folder, and may be used again.
 func (s *stock) usable(e extent) bool {
-	return e.shard() == s.place && (s.listed == nil || s.listed[e.Name]) && !slices.Contains(s.plan.avoid, e.Name)
+	return e.shard() == s.place && !e.lost() && (s.listed == nil || s.listed[e.Name]) && !slices.Contains(s.plan.avoid, e.Name)
 }
 
 // offer takes a base's extents.

@@ -47,6 +47,9 @@ func At(location string) (Store, error) {
 	}
 }
 
+// IsBucket reports whether a location is written as a bucket's.
+func IsBucket(location string) bool { return strings.HasPrefix(strings.ToLower(location), "s3://") }
+
 // Resolve makes a relative folder relative to root, and leaves any other location as it is.
 func Resolve(root, location string) string {
 	if location == "" || filepath.IsAbs(location) || urlScheme.MatchString(location) {

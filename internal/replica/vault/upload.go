@@ -3,12 +3,15 @@ package vault
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/cold"
 )
 
 const (
@@ -33,6 +36,9 @@ type uploadPlan struct {
 	// trustShards skips looking whether the shards still have what the base lists.
 	trustShards bool
 	extentBytes int64
+	// word is the operator's last (losses.go). losses has what is known to be lost, beside what the base lists.
+	word   uint64
+	losses Losses
 }
 
 // upload sends a snapshot, an extent at a time. Of the bytes that a base has in the same place of the same file, it sends only those that it merges.
@@ -60,6 +66,8 @@ type upload struct {
 	buf     []byte
 	// sent counts all bytes, and resent those that a base had.
 	sent, resent int64
+	// denied is the last read that no copy has given the bytes for.
+	denied disk.ColdRead
 }
 
 // shardUpload is an upload's progress in one shard.
@@ -99,8 +107,12 @@ func (v *Vault) newUpload(plan uploadPlan, held *raftgroup.HeldSnapshot) (*uploa
 			}
 		}
 	}
+	u.next.Word = max(u.base.Word, plan.word)
 	return u, nil
 }
+
+// givesUp reports whether the upload may list new losses.
+func (u *upload) givesUp() bool { return u.word > u.base.Word }
 
 // mostLines is lower where extents are small, as in tests.
 func (u *upload) mostLines() int64 {
@@ -199,13 +211,15 @@ func (u *upload) beginFile() {
 	if !wasSettled {
 		old = u.recent[source.Name]
 	}
-	same := f.file.Content != 0 && f.file.Content == old.Content
+	partial := f.file.Content != 0 && partOf(f.file.Content) == old.Content
+	same := f.file.Content != 0 && f.file.Content == old.Content || partial
+	f.old = old
 	if f.trusted = u.trustOrigin && (same || u.sameOrigin && old.size() <= source.Size); f.trusted {
 		f.seen.Size, f.seen.Sum = old.size(), old.Sum
 	}
 	g := cutting{extentBytes: u.extentBytes, home: s.place, merges: true}
 	g.settles = same && (wasSettled || u.crowded) || f.file.Content != 0 && u.lines+source.Size/u.extentBytes > 2*u.mostLines()
-	if f.cuts = g.cuts(old.Extents, source.Size); resent(f.cuts) > 0 && u.resent >= mostResent*u.extentBytes {
+	if f.cuts = g.cuts(old.Extents, source.Size); partial || resent(f.cuts) > 0 && u.resent >= mostResent*u.extentBytes {
 		g.merges, g.settles = false, g.settles && wasSettled
 		f.cuts = g.cuts(old.Extents, source.Size)
 	}
@@ -225,8 +239,13 @@ func (u *upload) stockOf(c cut) *stock {
 
 func (u *upload) sendCut() (err error) {
 	f := u.file
+	// The lost extents take turns to be read again.
+	if c := f.cuts[0]; f.trusted && c.asBefore() && c.old[0].lost() && (uint64(u.next.Lost+f.lost)+u.number)%uint64(1+u.base.Lost/retriedLosses) != 0 {
+		f.addLost()
+		return nil
+	}
 	if u.buf, err = f.read(u.buf); err != nil {
-		return err
+		return u.goWithout(err)
 	}
 	e, sent, err := u.stockOf(f.cuts[0]).store(u.buf)
 	if u.sent += sent; err == nil {
@@ -235,10 +254,34 @@ func (u *upload) sendCut() (err error) {
 	return err
 }
 
+// goWithout takes the failure to read a cut, and gives it back unless those bytes are lost. It keeps what can be read of the cut.
+func (u *upload) goWithout(err error) error {
+	f, source := u.file, &u.file.source.File
+	miss, missed := errors.AsType[*disk.ColdRead](err)
+	if !missed || !source.MayWait() {
+		return err
+	}
+	known := f.old.hasLost(source, f.at, f.cuts[0].size) || u.losses.Has(source, f.at, f.cuts[0].size)
+	_, askedAll := f.source.Content.(*cold.Reader)
+	switch {
+	case !known && !u.givesUp():
+		return err
+	case f.split():
+	case known || askedAll || *miss == u.denied:
+		f.addLost()
+	default:
+		return err
+	}
+	return nil
+}
+
 func (u *upload) endFile() error {
 	f := u.file
+	if u.next.Lost += f.lost; f.lost > 0 {
+		f.file.Content = partOf(f.file.Content)
+	}
 	switch {
-	case f.seen.Sum != f.source.Sum:
+	case f.lost == 0 && f.seen.Sum != f.source.Sum:
 		return f.changed()
 	case f.settles:
 		u.shard.settled = append(u.shard.settled, f.file)

@@ -13,7 +13,9 @@ import (
 // fileUpload is an upload's progress in one file.
 type fileUpload struct {
 	source raftgroup.HeldFile
-	file   file
+	// file is the new one, and old the base's of that name. lost counts the new one's lost extents.
+	file, old file
+	lost      int
 	// settles says that it goes into its shard's list, and trusted that the base's extents are sure to have its bytes.
 	settles, trusted bool
 	cuts             []cut
@@ -30,7 +32,7 @@ func (f *fileUpload) read(buf []byte) ([]byte, error) {
 	if _, err := io.ReadFull(io.NewSectionReader(f.source.Content, f.at, c.size), buf); err != nil {
 		return buf, fmt.Errorf("read the replica's file %q: %w", f.file.Name, err)
 	}
-	for rest, old := buf, c.old; f.trusted && len(old) > 0; rest, old = rest[old[0].Size:], old[1:] {
+	for rest, old := buf, c.old; f.trusted && len(old) > 0 && !old[0].lost(); rest, old = rest[old[0].Size:], old[1:] {
 		if old[0].Size > int64(len(rest)) || hash(rest[:old[0].Size]) != old[0].hash() {
 			return buf, f.changed()
 		}
@@ -44,6 +46,23 @@ func (f *fileUpload) add(e extent, data []byte) {
 		_, _ = f.seen.Write(data[known:]) // it only counts
 	}
 	f.file.Extents, f.cuts, f.at = append(f.file.Extents, e), f.cuts[1:], f.at+e.Size
+}
+
+// split cuts the next cut where the snapshot's first extent within it ends, if one does.
+func (f *fileUpload) split() bool {
+	c, unit := f.cuts[0], f.source.Extents.Bytes
+	first := unit - f.at%unit
+	if first < c.size {
+		f.cuts = slices.Replace(f.cuts, 0, 1, cut{size: first, place: c.place}, cut{size: c.size - first, place: c.place})
+	}
+	return first < c.size
+}
+
+// addLost lists the next cut as lost. The file's checksum then means nothing.
+func (f *fileUpload) addLost() {
+	c := f.cuts[0]
+	f.seen.Size, f.lost = max(f.seen.Size, f.at+c.size), f.lost+1
+	f.add(extent{c.place.prefix() + lostName, c.size}, nil)
 }
 
 func (f *fileUpload) changed() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
 
 // uploader sends this replica's snapshots while the replicated state asks it to. At every replica
@@ -28,6 +29,9 @@ type uploader struct {
 	// doubted says that a file was not as the last snapshot of the same origin had it.
 	doubted  bool
 	lookedAt time.Duration
+	losses   knownLosses
+	// lacksOnlyLost says that the replica lacks files, and that the vault lists part of each as lost.
+	lacksOnlyLost atomic.Bool
 }
 
 func newUploader(s *site) *uploader {
@@ -66,8 +70,11 @@ func (u *uploader) step() {
 		}
 	}
 	// An upload needs few cold bytes, if any, since the vault has most. Those have been sent for, and another replica is asked if they don't come.
-	waits := errors.Is(err, disk.ErrCold)
+	miss, waits := errors.AsType[*disk.ColdRead](err)
 	switch {
+	case waits && u.current != nil && u.current.givesUp():
+		u.awaitOrDeny(miss)
+		waits = false
 	case waits:
 		u.rest(shipEvery / 5)
 	case err != nil:
@@ -77,6 +84,20 @@ func (u *uploader) step() {
 		u.rest(pause)
 	}
 	u.setBusy(u.current != nil && !waits)
+}
+
+// awaitOrDeny goes on once every copy has been asked for the bytes that a read has missed.
+func (u *uploader) awaitOrDeny(miss *disk.ColdRead) {
+	current := u.current
+	u.Replica.AwaitCold(miss, 6*u.Options.Round, func(fetched bool) {
+		u.loop.Post(func() {
+			if !fetched {
+				u.Log.Warn("no copy gives part of an old file, so the vault lists it as lost", "file", miss.Path, "offset", miss.Offset)
+				current.denied = *miss
+			}
+			u.rest(soon)
+		})
+	})
 }
 
 func (u *uploader) setBusy(busy bool) {
@@ -97,6 +118,9 @@ func (u *uploader) uploading(now time.Duration, reaches bool) bool {
 // look finds out whether this replica sees the same vault as the leader.
 func (u *uploader) look(v *View) error {
 	vault, err := u.open()
+	if err == nil {
+		err = u.compareLosses(v)
+	}
 	if err != nil || !v.shipping() || !v.State.Whole() || v.Leading {
 		return err
 	}
@@ -107,6 +131,17 @@ func (u *uploader) look(v *View) error {
 	return err
 }
 
+func (u *uploader) compareLosses(v *View) error {
+	lacked := u.Replica.Lacked()
+	if len(lacked) > 0 {
+		if err := u.losses.follow(u.site, v); err != nil {
+			return err
+		}
+	}
+	u.lacksOnlyLost.Store(len(lacked) > 0 && !slices.ContainsFunc(lacked, func(f transfer.File) bool { return !u.losses.Has(&f, 0, f.Size) }))
+	return nil
+}
+
 // begin starts an upload once this replica's state explains the vault. It can't leave that to the leader, which may not have looked yet:
 // a snapshot from old disks would be the newest, and a restore would take it. A replica that merely lags passes when it has caught up.
 func (u *uploader) begin(v *View) (err error) {
@@ -114,6 +149,10 @@ func (u *uploader) begin(v *View) (err error) {
 		if u.found, err = u.gather(v.Lineage, confirmed(v)); err != nil {
 			return err
 		}
+	}
+	if !u.found.recorded[v.Lineage] { // the vault is new, and the leader must first give it the outpost's takeovers
+		u.found = nil
+		return nil
 	}
 	if now := u.Replica.View(); !now.shipping() || now.Lineage != v.Lineage || u.found.difference(&now) != "" {
 		return nil
@@ -128,6 +167,11 @@ func (u *uploader) begin(v *View) (err error) {
 	}
 	if len(plan.bases) == 0 {
 		if plan.bases, err = vault.foreignBases(*s.Lineage); err != nil {
+			return err
+		}
+	}
+	if v.ListsLosses {
+		if plan.word, err = vault.lastWord(); err != nil {
 			return err
 		}
 	}

@@ -147,10 +147,15 @@ func (m marker) foreignTo(owner Owner, s Store) error {
 
 // checkInPlace fails unless the store is still the vault that was opened. Given earlier objects, it looks for those in place of the marker.
 // No other store has them, and nor has an older copy of this one.
-func (v *Vault) checkInPlace(earlier ...string) error {
+func (v *Vault) checkInPlace(earlier ...string) (err error) {
 	began := v.now()
-	v.seenUntil.Store(0)
-	var err error
+	defer func() {
+		until := int64(0)
+		if ended := v.now(); err == nil {
+			until = int64(ended + ended - began)
+		}
+		v.seenUntil.Store(until)
+	}()
 	if len(earlier) == 0 {
 		err = v.checkMarker()
 	}
@@ -158,9 +163,6 @@ func (v *Vault) checkInPlace(earlier ...string) error {
 		if err = v.store.Probe(v.root + earlier[i]); errors.Is(err, os.ErrNotExist) {
 			return cmp.Or(v.checkMarker(), fmt.Errorf("%w: %s is missing from %s", errLost, earlier[i], v))
 		}
-	}
-	if ended := v.now(); err == nil {
-		v.seenUntil.Store(int64(ended + ended - began))
 	}
 	return err
 }

@@ -27,6 +27,7 @@ func Carry(ctx context.Context, r *folder.Replica, location string) (*Carried, e
 	if err != nil {
 		return nil, err
 	}
+	store = vault.Patient(ctx, store)
 	owner, _, err := vault.Identify(store)
 	if err != nil {
 		return nil, err
@@ -41,9 +42,22 @@ func Carry(ctx context.Context, r *folder.Replica, location string) (*Carried, e
 	threads := loop.NewReal()
 	defer threads.Stop()
 	v.Parallel = threads.Parallel
-	entries, err := carried.Take(ctx, v, folder.InheritingFS(), filepath.Join(r.DataDir, carried.Folder), threads.Parallel)
+	lineages, err := newestFirst(v, location)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
+	entries, err := carried.Take(ctx, v, lineages, folder.InheritingFS(), filepath.Join(r.DataDir, carried.Folder), threads.Parallel)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
 	return &Carried{Replica: r.Name(), From: owner.Outpost, Entries: entries}, nil
+}
+
+// newestFirst lists the lineages to carry from. A backup's description names its newest, since old data may have been added last.
+func newestFirst(v *vault.Vault, location string) ([]uint64, error) {
+	if v.Kind != vault.KindBackup || vault.IsBucket(location) {
+		return v.NewestFirst()
+	}
+	lineage, err := folder.LineageOfBackup(location)
+	return []uint64{lineage}, err
 }

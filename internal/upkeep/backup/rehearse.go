@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 // Rehearsal is what a restore would begin with.
@@ -16,6 +17,8 @@ type Rehearsal struct {
 	Card keyring.Card
 	// KeepsTokens is false if the restore would end every token.
 	KeepsTokens bool
+	// Vaults are those that it would read.
+	Vaults []*vault.Vault
 }
 
 // Rehearse fails if Run would refuse the copies. It changes nothing.
@@ -26,12 +29,12 @@ func (c *Restore) Rehearse(ctx context.Context, r *folder.Replica) (Rehearsal, e
 	}
 	defer done()
 	if choice.Name == folder.PeersName {
-		return Rehearsal{}, nil
+		return Rehearsal{Vaults: set.Vaults()}, nil
 	}
 	var last ledger.LastCards
 	open := func(_ string, s *raftgroup.Snapshot) error { return last.Snapshot((*ledger.Snapshot)(s)) }
 	if err := raftgroup.Scan(set.FS, set.Folder(choice.Copy), open, last.Command); err != nil {
-		return Rehearsal{}, c.advise(ctx, set, &copies.Unreadable{Name: choice.Name, Err: err})
+		return Rehearsal{}, c.advise(ctx, r, set, &copies.Unreadable{Name: choice.Name, Err: err})
 	}
-	return Rehearsal{last.Known()[r.Network.Name(r.Home)].Newest(), c.KeepTokens}, nil
+	return Rehearsal{last.Known()[r.Network.Name(r.Home)].Newest(), c.KeepTokens, set.Vaults()}, nil
 }

@@ -23,6 +23,10 @@ type SeenCopy struct {
 	Earlier bool `json:"earlier,omitempty"`
 }
 
+func describe(r *folder.Replica, c *copies.Copy) SeenCopy {
+	return SeenCopy{Name: c.Name, MadeAt: r.DateOf(c), Term: c.Last().Term, Index: c.Last().Index, Waiting: c.Waiting}
+}
+
 // DescribeEnd says where a copy ends.
 func DescribeEnd(at time.Time, term, index uint64) string {
 	return fmt.Sprintf("as of %s, up to log entry %d of term %d", words.Time(at), index, term)
@@ -69,7 +73,8 @@ func newReport(r *folder.Replica, set *folder.Copies, choice copies.Choice) *Rep
 	})
 	report.ToCompare = slices.DeleteFunc(slices.Concat(set.GivenUp, late), func(name string) bool { return name == r.DataDir || slices.Contains(report.Earlier, name) })
 	for _, c := range set.All {
-		seen := SeenCopy{c.Name, r.DateOf(c), c.Last().Term, c.Last().Index, c.Waiting, slices.Contains(choice.Earlier, c.Name)}
+		seen := describe(r, c)
+		seen.Earlier = slices.Contains(choice.Earlier, c.Name)
 		switch {
 		case c == choice.Copy:
 			report.Source = seen

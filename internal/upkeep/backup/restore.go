@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/copies"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/upkeep/operator"
 	"meridian.example/meridian/internal/upkeep/probe"
 )
@@ -73,6 +74,9 @@ func (c *Restore) Run(ctx context.Context, person operator.Person, r *folder.Rep
 	for _, name := range set.Unproven {
 		person.Notef("An earlier release wrote %s, and nothing in it proves that it is that of %s. Only the folder that it came from says so.", name, outpost)
 	}
+	if n := len(choice.Lacking); n > 0 {
+		person.Notef("No copy has all of %d old files, such as %s. The requests that need what is missing will be turned away. Name any other copy that may have it.", n, choice.Lacking[0])
+	}
 	report := newReport(r, set, choice)
 	command.KeepTokens = c.KeepTokens && report.Backup != "" // peers have no record of this outpost's tokens
 	tokens := "Every token is ended, since one may have been revoked meanwhile, unless you give --keep-tokens."
@@ -87,7 +91,7 @@ func (c *Restore) Run(ctx context.Context, person operator.Person, r *folder.Rep
 		return nil, err
 	}
 	if report.OldData, err = set.Restore(ctx, choice, command); err != nil {
-		return nil, c.advise(ctx, set, err)
+		return nil, c.advise(ctx, r, set, err)
 	}
 	report.FollowSetAside(r.DataDir, report.OldData)
 	if report.Tokens, err = replaceOperatorToken(c.AdminDir, r, claims); err != nil {
@@ -122,7 +126,7 @@ func (c *Restore) read(ctx context.Context, r *folder.Replica) (_ *folder.Copies
 	set.LeavesVault, set.LeavesCold = c.LeavesVault, true
 	if choice, err = c.choose(ctx, r, set); err != nil {
 		clean()
-		return nil, choice, nil, c.advise(ctx, set, err)
+		return nil, choice, nil, c.advise(ctx, r, set, err)
 	}
 	return set, choice, func() { clean(); unlock() }, nil
 }
@@ -145,6 +149,9 @@ func (c *Restore) choose(ctx context.Context, r *folder.Replica, set *folder.Cop
 		if err := set.AddVaultAt(ctx, place); err != nil {
 			return copies.Choice{}, err
 		}
+	}
+	if err := set.CheckAnswered(); err != nil {
+		return copies.Choice{}, err
 	}
 	if c.FromPeers && !set.Discarded(folder.PeersName) {
 		set.AddGenesis(folder.PeersName)
@@ -178,13 +185,16 @@ func discardFlags(names ...string) string {
 }
 
 // advise says how the operator can go on.
-func (c *Restore) advise(ctx context.Context, set *folder.Copies, err error) error {
+func (c *Restore) advise(ctx context.Context, r *folder.Replica, set *folder.Copies, err error) error {
 	tokens := ""
 	if c.KeepTokens {
 		tokens = "\nLeave out --keep-tokens then, or a token that was revoked only in what you give up works again"
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if errors.Is(err, vault.ErrMayPass) {
+		return fmt.Errorf("%w. Nothing was changed. That may pass, so try again once the store answers. If it is gone for good, see docs/restore.md", err)
 	}
 	if conflict, ok := errors.AsType[*copies.Conflict](err); ok {
 		return fmt.Errorf("%w. Nothing was changed. Give one side up, with one of these:\n  %s\n  %s\nOnce the restore has ended, `meridian backup compare` lists what only that side has%s",
@@ -196,7 +206,12 @@ func (c *Restore) advise(ctx context.Context, set *folder.Copies, err error) err
 			flags += " --from-peers"
 			err = fmt.Errorf("%w. There is no other copy, so name a backup if you have one", err)
 		}
-		return fmt.Errorf("%w. Nothing was changed. If that may pass, try again. To go on without what only that has, add %s%s", err, flags, tokens)
+		lost := "All that only that copy has is then lost"
+		if instead := u.Instead; instead != nil {
+			lost = fmt.Sprintf("The restore then starts from %s. All after that is lost", describe(r, instead))
+		}
+		return fmt.Errorf("%w. Nothing was changed. Mend that if you can. To go on without what only that has, add %s\n%s, but for entries that reached another outpost, which come back without their keys%s",
+			err, flags, lost, tokens)
 	}
 	if errors.Is(err, copies.ErrNoCopy) {
 		return fmt.Errorf("%w; name a backup, or give --from-peers", err)

@@ -107,8 +107,8 @@ func (r Reliance) checkMove(newVault, newArchive, hasArchive bool) error {
 }
 
 // CreateStores makes the vault and the archive that the network file names for an outpost, unless they are there. A relative place is under root.
-// It calls reliance only if one is new.
-func CreateStores(root string, n *network.Network, home entry.Outpost, reliance func() Reliance) (*Vault, error) {
+// It calls reliance only if one is new. With discard, the operator gives up the old files that no copy has instead.
+func CreateStores(root string, n *network.Network, home entry.Outpost, discard bool, reliance func() Reliance) (*Vault, error) {
 	store, err := folder.VaultStore(root, n, home)
 	if err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func CreateStores(root string, n *network.Network, home entry.Outpost, reliance 
 	if archive != nil {
 		made.Archive, made.ArchiveCreated = archive.String(), isNew(archive)
 	}
-	if made.Created || made.ArchiveCreated {
+	if !discard && (made.Created || made.ArchiveCreated) {
 		if err := reliance().checkMove(made.Created, made.ArchiveCreated, archive != nil); err != nil {
 			return nil, err
 		}
@@ -139,6 +139,9 @@ func CreateStores(root string, n *network.Network, home entry.Outpost, reliance 
 	}
 	if err == nil && archive != nil {
 		_, err = vault.Create(archive, owner, vault.KindArchive)
+	}
+	if err == nil && discard {
+		err = v.GiveUpLost()
 	}
 	if err != nil {
 		return nil, err

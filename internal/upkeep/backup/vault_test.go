@@ -35,7 +35,7 @@ func TestAStoreIsMovedOnlyIfItsFilesAreElsewhere(t *testing.T) {
 func TestStoresOnOneFileSystemAreRefused(t *testing.T) {
 	n := network.Scaled(1, 3)
 	n.Outposts[0].Vault, n.Outposts[0].Archive = "vault", "elsewhere/archive"
-	if _, err := CreateStores(t.TempDir(), n, 0, nil); err == nil || !strings.Contains(err.Error(), "lost together") {
+	if _, err := CreateStores(t.TempDir(), n, 0, false, nil); err == nil || !strings.Contains(err.Error(), "lost together") {
 		t.Errorf("it gave %v", err)
 	}
 }

@@ -127,7 +127,7 @@ func hasSite(n, plan *network.Network, home entry.Outpost) bool {
 
 // move asks, gives the outpost the site that n has for it, and restores it there.
 func (c *Move) move(ctx context.Context, person operator.Person, a *rosterAdmin, n *network.Network, home, beside entry.Outpost, result *Result) error {
-	data, err := c.findData(a, n, home)
+	data, err := c.findData(ctx, a, n, home)
 	if err != nil {
 		return err
 	}

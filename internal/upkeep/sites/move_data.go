@@ -33,7 +33,7 @@ type movedData struct {
 }
 
 // findData also checks any new vault that n names. One that is there already may be a copy of the old, so it is read too.
-func (c *Move) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
+func (c *Move) findData(ctx context.Context, a *rosterAdmin, n *network.Network, home entry.Outpost) (*movedData, error) {
 	d := &movedData{rosterAdmin: a, home: home, command: backup.Restore{Copies: c.Copies, FromPeers: true, Discard: c.Discard, KeepTokens: c.KeepTokens, Revoke: c.Revoke, AdminDir: a.Admin.Dir, Moved: true}}
 	if err := d.command.Check(); err != nil { // a mistyped flag must stop the move before it changes anything
 		return nil, err
@@ -47,7 +47,7 @@ func (c *Move) findData(a *rosterAdmin, n *network.Network, home entry.Outpost) 
 	if d.command.LeavesVault = place != a.Network.Outposts[home].Vault; !d.command.LeavesVault || !n.Outposts[home].HasVault() {
 		return d, nil
 	}
-	switch _, err := d.openVault(n); {
+	switch err := d.checkVault(ctx, n); {
 	case err == nil:
 		d.command.OtherVaults = append(d.without(former, place), vault.Resolve(a.Admin.Root(), place))
 	case !errors.Is(err, vault.ErrMissing):
@@ -61,28 +61,31 @@ func (d *movedData) without(places []string, place string) []string {
 	return slices.DeleteFunc(slices.Clone(places), func(p string) bool { return p == vault.Resolve(d.Admin.Root(), place) })
 }
 
-func (d *movedData) openVault(n *network.Network) (*vault.Vault, error) {
+func (d *movedData) checkVault(ctx context.Context, n *network.Network) error {
 	store, err := folder.VaultStore(d.Admin.Root(), n, d.home)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = vault.Open(vault.Patient(ctx, store), vault.OwnerOf(n, d.home))
 	}
-	return vault.Open(store, vault.OwnerOf(n, d.home))
+	return err
 }
 
 func (d *movedData) readsVault() bool {
 	return d.Network.Outposts[d.home].HasVault() && !slices.Contains(d.command.Discard, folder.VaultName)
 }
 
-// vaultEnds is nil if the restore does without the vault.
+// vaultEnds is how far the lineages go in any of the vaults that the rehearsal has read.
 func (d *movedData) vaultEnds() (shipping.Ends, error) {
-	if !d.readsVault() {
-		return nil, nil
+	all := shipping.Ends{}
+	for _, v := range d.rehearsal.Vaults {
+		ends, err := v.Ends()
+		if err != nil {
+			return nil, err
+		}
+		for lineage, end := range ends {
+			all[lineage] = max(all[lineage], end)
+		}
 	}
-	v, err := d.openVault(d.Network)
-	if err != nil {
-		return nil, err
-	}
-	return v.Ends()
+	return all, nil
 }
 
 // ofFirstReplica is the restore, which the first replica gets. The others must start empty, so any data that they have is read too.

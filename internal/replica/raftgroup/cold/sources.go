@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,7 @@ func (r *Reader) ReadAt(buf []byte, offset int64) (int, error) {
 // Close implements io.Closer. A Reader keeps no file open.
 func (r *Reader) Close() error { return nil }
 
-// Complete writes a whole copy of a lacked file from one folder to another.
+// Complete writes a whole copy of a lacked file from one folder to another. If the error wraps disk.ErrCold, it has written all that there is.
 func Complete(fs vfs.FS, from, to string, f transfer.File, sources []Source) (err error) {
 	if err := Place(fs, to, []transfer.File{f}); err != nil {
 		return err
@@ -78,6 +79,13 @@ func Complete(fs vfs.FS, from, to string, f transfer.File, sources []Source) (er
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(out, 0), io.NewSectionReader(&Reader{FS: fs, Dir: from, File: f, Sources: sources}, 0, f.Size))
-	return errors.Join(err, out.Sync(), out.Close(), disk.SyncDir(fs, fs.PathDir(path)))
+	in := &Reader{FS: fs, Dir: from, File: f, Sources: sources}
+	var lacking error
+	for i := 0; i < len(f.Extents.Sums) && err == nil; i++ {
+		p := f.Extent(i)
+		if _, err = io.Copy(io.NewOffsetWriter(out, p.Offset), io.NewSectionReader(in, p.Offset, p.Size)); errors.Is(err, disk.ErrCold) {
+			lacking, err = err, nil
+		}
+	}
+	return cmp.Or(errors.Join(err, out.Sync(), out.Close(), disk.SyncDir(fs, fs.PathDir(path))), lacking)
 }

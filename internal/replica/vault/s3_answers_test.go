@@ -1,0 +1,66 @@
+package vault_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/replica/vault"
+	"meridian.example/meridian/internal/replica/vault/vaulttest"
+)
+
+func TestAProxysPageIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	// It has all the headers of a page that a web server reads from a file.
+	s := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("ETag", `"5f3e-2a"`)
+		fmt.Fprint(w, "<html><head><title>Maintenance</title></head><body><p>Back in a moment.</p></body></html>")
+	})))
+	for name, call := range map[string]func() error{
+		"list":   func() error { _, err := s.List("o/", "", func() {}); return err },
+		"get":    func() error { _, err := s.Get("o/a"); return err },
+		"probe":  func() error { return s.Probe("o/a") },
+		"put":    func() error { return s.Put("o/a", []byte{1}) },
+		"create": func() error { return s.Create("o/a", []byte{1}) },
+		"delete": func() error { return s.Delete("o/a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := call(); !errors.Is(err, vault.ErrMayPass) {
+				t.Errorf("it gave %v", err)
+			}
+		})
+	}
+}
+
+func TestACommandWaitsForAStoreThatThrottlesIt(t *testing.T) {
+	t.Parallel()
+	var refusals atomic.Int32
+	sound := vaulttest.FakeS3(t)
+	bucket := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusals.Add(-1) >= 0 {
+			http.Error(w, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+			return
+		}
+		sound.ServeHTTP(w, r)
+	})))
+	must(0, bucket.Put("o/a", []byte("kept")))
+	s := vault.Patient(t.Context(), bucket)
+	refusals.Store(7)
+	if got, err := s.Get("o/a"); string(got) != "kept" {
+		t.Errorf("it gave %q, %v", got, err)
+	}
+	if _, err := s.Get("o/b"); !errors.Is(err, os.ErrNotExist) || errors.Is(err, vault.ErrMayPass) {
+		t.Errorf("a missing object gave %v", err)
+	}
+	refusals.Store(1 << 30)
+	vault.SetWait(s, time.Millisecond)
+	if err := s.Probe("o/a"); !errors.Is(err, vault.ErrMayPass) {
+		t.Errorf("a store that stays busy gave %v", err)
+	}
+}
