@@ -167,6 +167,10 @@ func (f *folder) sweep() {
 }
 
 func (f *folder) Get(name string) ([]byte, error) {
+	return getOrBlame(name, f.get, func(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) })
+}
+
+func (f *folder) get(name string) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
 		return nil, err

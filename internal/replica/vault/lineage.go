@@ -68,6 +68,9 @@ func (v *Vault) census() (c census, err error) {
 		byID[s.Lineage] = Lineage{ID: s.Lineage}
 	}
 	c.recorded = map[uint64]bool{}
+	if v.Kind == KindVault { // a later record stands in for a damaged one, which may be slow to fail
+		slices.Reverse(records)
+	}
 	for _, name := range records {
 		if c.recorded[name.lineage] {
 			continue

@@ -61,6 +61,8 @@ func Bucket(location string, getenv func(string) string) (Store, error) {
 
 func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
 
+var errStuck = errors.New("took too long to answer")
+
 // request runs do until it has been stuck for too long. do calls allow before it moves bytes, and whenever it has got further.
 func (b *bucket) request(what string, do func(ctx context.Context, allow func(bytes int64)) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -70,7 +72,7 @@ func (b *bucket) request(what string, do func(ctx context.Context, allow func(by
 	err := do(ctx, func(bytes int64) { timer.Reset(b.patience + time.Duration(bytes)*time.Second/s3SlowestRate) })
 	switch code := minio.ToErrorResponse(err).Code; {
 	case ctx.Err() != nil: // also without an error, since a listing that is cancelled just ends
-		return silentError{fmt.Errorf("%s in %s: %s took too long to answer", what, b, b.client.EndpointURL())}
+		return silentError{fmt.Errorf("%s in %s: %s %w", what, b, b.client.EndpointURL(), errStuck)}
 	case err == nil:
 		return nil
 	case code == minio.NoSuchBucket:
@@ -124,7 +126,14 @@ func (b *bucket) put(name string, data []byte, plain bool) error {
 // errCut says that an answer ended early. The client repeats a request only until its answer begins.
 var errCut = errors.New("the answer was cut off")
 
-func (b *bucket) Get(name string) (data []byte, err error) {
+func (b *bucket) Get(name string) ([]byte, error) {
+	return getOrBlame(name, b.getWhole, func(err error) bool {
+		refusal, _ := errors.AsType[minio.ErrorResponse](err)
+		return refusal.StatusCode == http.StatusInternalServerError || errors.As(err, new(silentError)) && !errors.Is(err, errStuck)
+	})
+}
+
+func (b *bucket) getWhole(name string) (data []byte, err error) {
 	for range s3Attempts {
 		if data, err = b.get(name); !errors.Is(err, errCut) {
 			break

@@ -5,10 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/replica/vault/vaulttest"
 )
@@ -62,5 +68,54 @@ func TestACommandWaitsForAStoreThatThrottlesIt(t *testing.T) {
 	vault.SetWait(s, time.Millisecond)
 	if err := s.Probe("o/a"); !errors.Is(err, vault.ErrMayPass) {
 		t.Errorf("a store that stays busy gave %v", err)
+	}
+}
+
+func TestAnObjectThatAloneCantBeReadIsDamaged(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fail    http.HandlerFunc
+		damaged bool
+	}{
+		"it is cut off": {damaged: true, fail: func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", "100")
+		}},
+		"the server fails":   {damaged: true, fail: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }},
+		"the server is busy": {fail: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sound := vaulttest.FakeS3(t)
+			var all atomic.Bool
+			s := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if all.Load() || strings.HasSuffix(r.URL.Path, "/rotten") {
+					c.fail(w, r)
+					return
+				}
+				sound.ServeHTTP(w, r)
+			})))
+			must(vault.Create(s, mars, vault.KindVault))
+			if _, err := s.Get("o/rotten"); errors.Is(err, disk.ErrCorrupt) != c.damaged || errors.Is(err, vault.ErrMayPass) == c.damaged {
+				t.Errorf("alone it gave %v", err)
+			}
+			all.Store(true)
+			if _, err := s.Get("o/rotten"); errors.Is(err, disk.ErrCorrupt) || !errors.Is(err, vault.ErrMayPass) {
+				t.Errorf("with all the others it gave %v", err)
+			}
+		})
+	}
+}
+
+func TestABadSectorOfAShareIsDamage(t *testing.T) {
+	s := vault.Folder(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && strings.HasSuffix(op.Path, "/rotten") {
+			return syscall.EIO
+		}
+		return nil
+	})), "/vault")
+	must(vault.Create(s, mars, vault.KindVault))
+	must(0, s.Put("o/rotten", []byte{1}))
+	if _, err := s.Get("o/rotten"); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("it gave %v", err)
 	}
 }
