@@ -71,7 +71,7 @@ func (c *initCommand) network() (n *network.Network, err error) {
 		n.Speed = *c.Speed
 	}
 	if slices.ContainsFunc(n.Endpoints(), func(e network.Endpoint) bool { return *e.Address != "" }) {
-		return n, nil
+		return n, checkVaultsChosen(n)
 	}
 	n.Emulator = &network.Emulator{}
 	return n, lab.Place(n, c.BasePort)

@@ -50,3 +50,21 @@ func TestABucketCanBeNamedAsACopyAndIsNotGivenUpWhileItIsAway(t *testing.T) {
 	away.Store(false)
 	o.run("backup restore --discard vault --replica mars/1 --yes "+bucket, 0, "Restored mars/1 from s3://vaults/mars")
 }
+
+func TestAMoveThatLeftAFolderHalfWrittenCanBeRunAgain(t *testing.T) {
+	longtest.Slow(t)
+	o := newFundedMars(t)
+	o.run("account freeze mars:1 --timeout 2m", 0, "") // which waits for the vault
+	o.destroyMars()
+	o.check(os.Remove(o.path(".meridian/mars-1/secrets.toml")))
+	o.run("outpost move mars --beside earth --yes", 0, "Restored mars from vault")
+}
+
+func TestInitTakesNoOutpostWithNoVaultUnlessItsFileSaysSo(t *testing.T) {
+	o := newOperator(t)
+	const mars = "[[outpost]]\nname = \"mars\"\nreplica = [{ api = \"m.invalid:7400\", raft = \"m.invalid:7401\", link = \"m.invalid:7402\" }]\n"
+	o.write("network.toml", mars)
+	o.run("init --network network.toml --dir made", 1, `or else vault = "none"`)
+	o.write("network.toml", mars+"vault = \"none\"\n")
+	o.run("init --network network.toml --dir made", 0, "have no vault")
+}

@@ -18,8 +18,9 @@ type vaultCommand struct {
 }
 
 type createVaultCommand struct {
-	Outpost string  `arg:"" optional:"" help:"Such as mars, if --dir is not a replica's own folder."`
-	Discard *string `enum:"history" placeholder:"history" help:"Give up the old files that no replica and no store has, or that only a store which is being replaced has. The vault then lists them as lost. Nothing is deleted."`
+	Outpost string   `arg:"" optional:"" help:"Such as mars, if --dir is not a replica's own folder."`
+	On      []string `placeholder:"MOUNT" sep:"none" help:"Let a new store be on this machine's own file system at that mount point, such as /. It is then lost with the machine."`
+	Discard *string  `enum:"history" placeholder:"history" help:"Give up the old files that no replica and no store has, or that only a store which is being replaced has. The vault then lists them as lost. Nothing is deleted."`
 }
 
 func (*createVaultCommand) Help() string {
@@ -35,6 +36,7 @@ Examples:
 
 // create works from an admin folder or from a replica's own.
 func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vault, error) {
+	order := backup.Stores{On: c.On, Discard: c.Discard != nil}
 	l, err := env.adminLab()
 	if errors.Is(err, folder.ErrNoNetwork) {
 		r, err := folder.Load(env.Dir)
@@ -44,7 +46,8 @@ func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vaul
 		if c.Outpost != "" && c.Outpost != r.Network.Name(r.Home) {
 			return nil, usagef("%s is the folder of %s, not of a replica of %s", env.Dir, r.Name(), c.Outpost)
 		}
-		return backup.CreateStores(filepath.Dir(r.Dir), r.Network, r.Home, c.Discard != nil, func() backup.Reliance { return backup.RelianceAt(ctx, r) })
+		order.Root, order.Own, order.Reliance = filepath.Dir(r.Dir), []string{r.Dir, r.DataDir}, func() backup.Reliance { return backup.RelianceAt(ctx, r) }
+		return order.Create(r.Network, r.Home)
 	}
 	if err != nil {
 		return nil, err
@@ -56,7 +59,8 @@ func (c *createVaultCommand) create(ctx context.Context, env *Env) (*backup.Vaul
 	if err != nil {
 		return nil, err
 	}
-	return backup.CreateStores(l.Admin.Root(), l.Network, home, c.Discard != nil, func() backup.Reliance { return backup.RelianceIn(ctx, l, home) })
+	order.Root, order.Own, order.Reliance = l.Admin.Root(), []string{l.Admin.Dir}, func() backup.Reliance { return backup.RelianceIn(ctx, l, home) }
+	return order.Create(l.Network, home)
 }
 
 func (c *createVaultCommand) Run(ctx context.Context, env *Env) error {
@@ -78,6 +82,16 @@ func (c *createVaultCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintln(w, "Once every replica runs this release, the vault's next snapshot lists as lost whatever no copy has of the old files. The requests that need that are turned away.")
 		}
 	})
+}
+
+// checkVaultsChosen fails if an outpost on machines of its own would have no vault, unless its file says so.
+func checkVaultsChosen(n *network.Network) error {
+	for _, o := range n.Outposts {
+		if !n.Trial(&o) && o.Vault == "" {
+			return fmt.Errorf(`%s has no vault, so losing its disks would lose payments; add a line such as vault = "/mnt/vault/%[1]s" to its [[outpost]], or else vault = "none"`, o.Name)
+		}
+	}
+	return nil
 }
 
 // vaultAdvice tells the founder of a production network what its vaults need.

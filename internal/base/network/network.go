@@ -86,6 +86,11 @@ func (o *Outpost) Remote() bool {
 	return slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !IsLoopback(r.API) })
 }
 
+// Trial reports whether the outpost is emulated or all on loopback, with or without TLS, so that nothing can outlast its machine.
+func (n *Network) Trial(o *Outpost) bool {
+	return n.Emulator != nil || !slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !IsLoopback(strings.ToLower(r.API)) })
+}
+
 // Destination is where a datagram enters an outpost: a replica's slot, ToReceiver, or ToReceiverOf a slot.
 type Destination int
 

@@ -241,3 +241,16 @@ func TestWhatNoCopyHasIsListedAsLostOnAnOperatorsWord(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentArchiveFailsNoReadThatTheVaultCanServe(t *testing.T) {
+	longtest.Slow(t)
+	w := boundedWorld(t, 7)
+	for _, m := range w.Outposts[Far] {
+		m.Kill() // which empties its cache
+		m.Start()
+		m.process.Hold(m.loopName("archive-reads"))
+	}
+	w.awaitServing(Far)
+	c := w.attempt(one(w.oldRow(0)))
+	w.Require(c.lastErr == nil && c.Answers[0].Replayed, "an old retry got %+v, %v", c.Answers, c.lastErr)
+}

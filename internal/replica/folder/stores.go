@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"path/filepath"
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -29,11 +28,7 @@ func domainOf(location string) string {
 	if u, err := url.Parse(location); err == nil && strings.EqualFold(u.Scheme, "s3") {
 		return strings.TrimSuffix("the bucket "+u.Host+" at "+u.Query().Get("endpoint"), " at ")
 	}
-	for dir := location; ; dir = filepath.Dir(dir) {
-		if at, err := placeOf(dir); err == nil || dir == filepath.Dir(dir) {
-			return "the file system at " + at.Mount
-		}
-	}
+	return "the file system at " + mountOf(location)
 }
 
 // openArchive fails if the outpost has none.

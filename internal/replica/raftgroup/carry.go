@@ -56,6 +56,16 @@ func CommittedIn(fs vfs.FS, dir string, first, last uint64) (entries []*pb.Entry
 	return entries
 }
 
+// ArchivedIn lists the files that have left a replica's disk. A folder with no snapshot has none.
+func ArchivedIn(fs vfs.FS, dir string) []transfer.File {
+	f := folder{fs, dir}
+	s, err := f.readSnapshot(f.path(snapshotName))
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.files, func(file transfer.File) bool { return !file.Archived })
+}
+
 // HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.
 // Cold files are the exception: they are many, seldom read and hardly ever deleted, so each is opened only when it is read.
 type HeldSnapshot struct {

@@ -28,6 +28,8 @@ const (
 	extentsAroundAMiss, missPatience = 63, 30 * time.Second
 	// An upload to the vault reads up to three extents of an archived file at once, and other reads go on beside it.
 	leastCachedExtents = 8
+	// firstStorePatience leaves a request the time to get its bytes from the vault, if the archive is silent.
+	firstStorePatience = 1500 * time.Millisecond
 	// missPause is the time between restarts while no other copy answers.
 	missPause = time.Second
 	// fillAfter is how long a replica that doesn't serve yet puts off what no read has asked for.
@@ -115,12 +117,12 @@ func (c *coldFiles) mayFill() bool {
 
 // donors lists what the replica has retained, and the peers that have everything, the leader last. Then come the vault and the other peers, which after a restore read from it too.
 // An archived file is in the archive and the vault. A peer has it only until its next snapshot, and it means nothing if one doesn't.
-// The archive may have any other file too, since a restore forgets which had left.
+// The archive is also asked last, for any file: it may be slow, and a restore forgets which files had left.
 func (c *coldFiles) donors(archived bool) (donors []cold.Donor) {
 	g, lineage := c.g, c.lineage
 	s := g.status.Load()
 	if archived && g.config.ReadArchive != nil {
-		donors = append(donors, cold.Donor{Name: "archive", Ask: g.mender.store(g.config.ReadArchive)})
+		donors = append(donors, cold.Donor{Name: "archive at once", Ask: g.mender.store(g.config.ReadArchive, firstStorePatience)})
 	}
 	if c.hasRetained.Load() {
 		donors = append(donors, cold.Donor{Name: retainedName, Ask: c.retainedDonor})
@@ -147,8 +149,8 @@ func (c *coldFiles) donors(archived bool) (donors []cold.Donor) {
 		donors = append(donors, cold.Donor{Name: "vault", Ask: g.mender.vault(lineage)})
 	}
 	donors = append(donors, partial...)
-	if !archived && g.config.ReadArchive != nil {
-		donors = append(donors, cold.Donor{Name: "archive", Ask: g.mender.store(g.config.ReadArchive)})
+	if g.config.ReadArchive != nil {
+		donors = append(donors, cold.Donor{Name: "archive", Ask: g.mender.store(g.config.ReadArchive, vaultPatience)})
 	}
 	return donors
 }

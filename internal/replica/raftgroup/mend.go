@@ -178,17 +178,17 @@ func (m *mender) donors(r *replica) []transfer.Donor {
 		down = append(down, m.vault(lineage))
 	}
 	if g.config.ReadArchive != nil {
-		down = append(down, m.store(g.config.ReadArchive))
+		down = append(down, m.store(g.config.ReadArchive, vaultPatience))
 	}
 	return append(up, down...)
 }
 
 func (m *mender) vault(lineage uint64) transfer.Donor {
-	return m.store(func(p transfer.Part, done func([]byte)) { m.g.config.ReadVault(lineage, p, done) })
+	return m.store(func(p transfer.Part, done func([]byte)) { m.g.config.ReadVault(lineage, p, done) }, vaultPatience)
 }
 
 // store is a donor that is asked no more once it has hung.
-func (m *mender) store(read func(transfer.Part, func([]byte))) transfer.Donor {
+func (m *mender) store(read func(transfer.Part, func([]byte)), patience time.Duration) transfer.Donor {
 	g, hung := m.g, false
 	return func(p transfer.Part, done func([]byte)) {
 		if hung {
@@ -198,7 +198,7 @@ func (m *mender) store(read func(transfer.Part, func([]byte))) transfer.Donor {
 		serial := g.config.Runtime.Uint64()
 		m.awaited[serial] = done
 		read(p, func(data []byte) { g.filesLoop.Post(func() { m.answered(serial, data) }) })
-		g.filesLoop.After(vaultPatience, func() {
+		g.filesLoop.After(patience, func() {
 			hung = hung || m.awaited[serial] != nil
 			m.answered(serial, nil)
 		})

@@ -36,6 +36,16 @@ func (a Archive) Read(p transfer.Part) []byte {
 	return data
 }
 
+// Empty reports whether the archive lists no extent.
+func (a Archive) Empty() bool {
+	for s := range shard(shards) {
+		if names, _ := list(a.vault, archiveShelf+s.prefix(), "", "", func(name string) (string, bool) { return name, true }); len(names) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Lister gives the test of whether the archive lists every extent of a file. It reads none, and lists each shard once.
 func (a Archive) Lister() func(*transfer.File) bool {
 	listed := map[shard]map[uint64]bool{}

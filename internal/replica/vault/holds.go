@@ -65,6 +65,12 @@ func (v *Vault) lists(snapshot SnapshotName, files []transfer.File) (bool, error
 	return true, nil
 }
 
+// HasSnapshot reports whether the vault lists any.
+func (v *Vault) HasSnapshot() bool {
+	names, _ := list(v, snapshotShelf, "", "", parseSnapshotName) // what can't be listed is missing
+	return len(names) > 0
+}
+
 // Lister gives the test of whether one of the vault's snapshots lists a file with the same content, and whether none of it is lost. It reads each list once, and no file.
 func (v *Vault) Lister() func(*transfer.File) (listed, whole bool) {
 	listed, read := map[uint64]bool{}, map[settled]bool{}

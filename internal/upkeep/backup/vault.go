@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/service/rpc"
@@ -39,6 +40,8 @@ type Reliance struct {
 	Lacking bool
 	// Archived says that files have left the disks. The vault or the archive may then be in doubt.
 	Archived, VaultInDoubt, ArchiveInDoubt bool
+	// Left has the files that have left a disk on this machine.
+	Left []transfer.File
 }
 
 // RelianceAt asks a replica, or looks at its data if it doesn't answer.
@@ -72,6 +75,9 @@ func RelianceIn(ctx context.Context, l *lab.Lab, home entry.Outpost) Reliance {
 
 // relianceOf goes by the data folders only if no replica has answered.
 func relianceOf(home entry.Outpost, answers []*api.Status, data []string) (r Reliance) {
+	for _, dir := range data {
+		r.Left = append(r.Left, raftgroup.ArchivedIn(vfs.Default, dir)...)
+	}
 	var lacked, held bool
 	for _, s := range slices.DeleteFunc(answers, func(s *api.Status) bool { return s == nil }) {
 		data = nil
@@ -92,6 +98,26 @@ func relianceOf(home entry.Outpost, answers []*api.Status, data []string) (r Rel
 	return r
 }
 
+// askStores doubts a store that is to stay unless it lists the files that have left. The replicas' alarms are of the stores that they started with, which may be others.
+func (r *Reliance) askStores(vaultStore, archiveStore vault.Store, owner vault.Owner) {
+	if !r.Archived {
+		return
+	}
+	if v, err := vault.Open(vaultStore, owner); err != nil || !v.HasSnapshot() {
+		r.VaultInDoubt = true
+	} else if lists := v.Lister(); slices.ContainsFunc(r.Left, func(f transfer.File) bool { listed, _ := lists(&f); return !listed }) {
+		r.VaultInDoubt = true
+	}
+	if archiveStore == nil {
+		return
+	}
+	if a, err := vault.OpenArchive(archiveStore, owner); err != nil || a.Empty() {
+		r.ArchiveInDoubt = true
+	} else if lists := a.Lister(); slices.ContainsFunc(r.Left, func(f transfer.File) bool { return !lists(&f) }) {
+		r.ArchiveInDoubt = true
+	}
+}
+
 // checkMove fails if a new vault or archive would take the place of one that may have the only copy of some history.
 func (r Reliance) checkMove(newVault, newArchive, hasArchive bool) error {
 	const orDiscard = "; or, if it is lost and no backup has its files, add --discard history to go on without them"
@@ -101,14 +127,24 @@ func (r Reliance) checkMove(newVault, newArchive, hasArchive bool) error {
 	case newVault && r.Archived && (newArchive || !hasArchive || r.ArchiveInDoubt):
 		return fmt.Errorf("old files have left the disks, and only the present vault is known to have them; keep it until the archive is whole, and move one store at a time%s", orDiscard)
 	case newArchive && r.Archived && r.VaultInDoubt:
-		return fmt.Errorf("old files have left the disks, and only the present archive is known to have them; keep it until the alarm `vault` has cleared%s", orDiscard)
+		return fmt.Errorf("old files have left the disks, and only the present archive is known to have them; keep it until the replicas have started with the vault that the network file names, and the alarm `vault` has cleared%s", orDiscard)
 	}
 	return nil
 }
 
-// CreateStores makes the vault and the archive that the network file names for an outpost, unless they are there. A relative place is under root.
-// It calls reliance only if one is new. With discard, the operator gives up the old files that no copy has instead.
-func CreateStores(root string, n *network.Network, home entry.Outpost, discard bool, reliance func() Reliance) (*Vault, error) {
+// Stores is an order to make the vault and the archive that the network file names for an outpost, unless they are there. Its errors name the flags of `meridian vault create`.
+type Stores struct {
+	// Root is what a relative place is under. Own has this machine's folders, whose disks a store must not share unless On has their mount points.
+	Root    string
+	Own, On []string
+	// Discard gives up the old files that no copy has. Otherwise Reliance is called if a store is new.
+	Discard  bool
+	Reliance func() Reliance
+}
+
+// Create carries the order out.
+func (c Stores) Create(n *network.Network, home entry.Outpost) (*Vault, error) {
+	root, o := c.Root, &n.Outposts[home]
 	store, err := folder.VaultStore(root, n, home)
 	if err != nil {
 		return nil, err
@@ -128,19 +164,28 @@ func CreateStores(root string, n *network.Network, home entry.Outpost, discard b
 	if archive != nil {
 		made.Archive, made.ArchiveCreated = archive.String(), isNew(archive)
 	}
-	if !discard && (made.Created || made.ArchiveCreated) {
-		if err := reliance().checkMove(made.Created, made.ArchiveCreated, archive != nil); err != nil {
-			return nil, err
-		}
+	if made.Created && !n.Trial(o) {
+		err = folder.CheckOffMachine(vault.Resolve(root, o.Vault), c.Own, c.On)
+	}
+	if made.ArchiveCreated && !n.Trial(o) && err == nil {
+		err = folder.CheckOffMachine(vault.Resolve(root, o.Archive), c.Own, c.On)
+	}
+	if (made.Created || made.ArchiveCreated) && !c.Discard && err == nil {
+		r := c.Reliance()
+		r.askStores(store, archive, owner)
+		err = r.checkMove(made.Created, made.ArchiveCreated, archive != nil)
+	}
+	if err != nil {
+		return nil, err
 	}
 	v, err := vault.Create(store, owner, vault.KindVault)
-	if o := n.Outposts[home]; err == nil && len(o.Buildings()) > 0 && o.Listed().Count()%2 == 0 {
+	if err == nil && len(o.Buildings()) > 0 && o.Listed().Count()%2 == 0 {
 		err = v.ProveCreate()
 	}
 	if err == nil && archive != nil {
 		_, err = vault.Create(archive, owner, vault.KindArchive)
 	}
-	if err == nil && discard {
+	if err == nil && c.Discard {
 		err = v.GiveUpLost()
 	}
 	if err != nil {

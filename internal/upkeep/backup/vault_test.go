@@ -1,11 +1,17 @@
 package backup
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/vault"
 )
 
 func TestAStoreIsMovedOnlyIfItsFilesAreElsewhere(t *testing.T) {
@@ -35,7 +41,36 @@ func TestAStoreIsMovedOnlyIfItsFilesAreElsewhere(t *testing.T) {
 func TestStoresOnOneFileSystemAreRefused(t *testing.T) {
 	n := network.Scaled(1, 3)
 	n.Outposts[0].Vault, n.Outposts[0].Archive = "vault", "elsewhere/archive"
-	if _, err := CreateStores(t.TempDir(), n, 0, false, nil); err == nil || !strings.Contains(err.Error(), "lost together") {
+	if _, err := (Stores{Root: t.TempDir()}).Create(n, 0); err == nil || !strings.Contains(err.Error(), "lost together") {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAVaultOnTheMachinesOwnDiskMustBeAskedFor(t *testing.T) {
+	n, root := remoteNetwork(), t.TempDir()
+	n.Outposts[0].Vault = "mnt/vault"
+	order := Stores{Root: root, Own: []string{root}, Reliance: func() Reliance { return Reliance{} }}
+	_, err := order.Create(n, 0)
+	_, mount, advised := strings.Cut(fmt.Sprint(err), "add --on ")
+	if _, missing := os.Stat(filepath.Join(root, "mnt")); !advised || missing == nil {
+		t.Fatalf("it gave %v, and its folder %v", err, missing)
+	}
+	for _, order.On = range [][]string{{mount}, nil} { // a vault that is there is not asked about again
+		if _, err := order.Create(n, 0); err != nil {
+			t.Errorf("with --on %v it gave %v", order.On, err)
+		}
+	}
+}
+
+// The replicas still use the stores that they started with, so they have no alarm.
+func TestAStoreThatIsStillEmptyDoesNotLetTheOtherBeReplaced(t *testing.T) {
+	for _, first := range []vault.Kind{vault.KindVault, vault.KindArchive} {
+		n, root := network.Scaled(1, 3), t.TempDir()
+		n.Emulator, n.Outposts[0].Vault, n.Outposts[0].Archive = new(network.Emulator), "vault", "archive"
+		must(vault.Create(vault.Folder(vfs.Default, filepath.Join(root, string(first))), vault.OwnerOf(n, 0), first))
+		_, err := Stores{Root: root, Reliance: func() Reliance { return Reliance{Archived: true} }}.Create(n, 0)
+		if !strings.Contains(fmt.Sprint(err), "old files have left the disks") {
+			t.Errorf("beside an empty %s it gave %v", first, err)
+		}
 	}
 }

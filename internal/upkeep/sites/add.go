@@ -96,6 +96,9 @@ func (c *Add) plan(a *rosterAdmin, roster *api.Roster) (*network.Network, entry.
 		return nil, 0, err
 	}
 	home, unknown := a.Network.Outpost(c.Name)
+	if unknown != nil && !a.Network.Trial(&o) && o.Vault == "" {
+		return nil, 0, operator.Usagef("give --vault, since losing %s's disks would lose payments without one, or else --vault none", c.Name)
+	}
 	if unknown != nil {
 		home = entry.Outpost(len(a.Network.Outposts))
 	}

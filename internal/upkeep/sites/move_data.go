@@ -100,10 +100,10 @@ func (d *movedData) ofFirstReplica() *backup.Restore {
 	return &restore
 }
 
-// rehearse fails if the restore would refuse. If the first replica's folder is gone, a stand-in is written for the while.
+// rehearse fails if the restore would refuse. If the first replica's folder is gone, or an earlier move was cut off while writing it, a stand-in is written for the while.
 func (d *movedData) rehearse(ctx context.Context) error {
 	r := d.ReplicasAt(d.home)[0]
-	if r.Dir == "" {
+	if _, err := folder.Load(r.Dir); r.Dir == "" || err != nil && raftgroup.Vacant(vfs.Default, r.DataDir()) {
 		r.Dir = filepath.Join(d.Admin.Root(), ".moving-"+d.Network.Name(d.home))
 		defer os.RemoveAll(r.Dir)
 		if err := d.Admin.WriteReplica(r.Dir, r.Home, r.Slot); err != nil {
