@@ -33,11 +33,13 @@ func (l *lateness) begin(wholeAt time.Duration) {
 	}
 }
 
-// expect notes that the vault has a snapshot, so only the log has to keep up.
-func (l *lateness) expect(now time.Duration) {
+// expect notes whether the vault has a snapshot that its log continues. A wait for one doesn't show that the store is slow.
+func (l *lateness) expect(whole bool, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.expectedAt == nil {
+	if !whole {
+		l.passedAt = nil
+	} else if l.expectedAt == nil {
 		l.expectedAt = &now
 	}
 }

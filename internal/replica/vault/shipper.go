@@ -188,9 +188,7 @@ func (s *shipper) begin(v *View) {
 
 func (s *shipper) ship(v *View) {
 	r, now := s.run, s.Runtime.Now()
-	if r.continues(&v.State) {
-		s.lateness.expect(now)
-	}
+	s.lateness.expect(r.continues(&v.State), now)
 	var last shipping.Mark
 	if marks := v.State.Marks; len(marks) > 0 {
 		last = marks[len(marks)-1]
