@@ -218,6 +218,9 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, option
 		return run.TimeAt(ctx, payer)
 	}
 	options.CheckCurrency = func(payer entry.Account) error {
+		if mayPay := run.MayPay(payer) == nil; !mayPay { // Prepare refuses the sheet, and names the rows
+			return nil
+		}
 		status, err := payrun.RetryRateLimited(ctx, run.Outposts[payer.Home()].GetStatus, new(api.GetStatusRequest))
 		return cmp.Or(err, clearing.CheckCurrency(status, run.Network.Name(payer.Home())))
 	}

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -84,5 +86,27 @@ func TestLimitADollarSignPassesForAnyDollarOrPeso(t *testing.T) {
 	for _, currency := range []network.Currency{"USD", "CAD", "MXN"} {
 		_, _, err := Payments(strings.NewReader(text), keeping(currency), Options{})
 		knowntest.Limit(t, err == nil, "a network in %s refuses it: %v", currency, err)
+	}
+}
+
+func TestAFileThatNamesACurrencyAsksEachHomeAboutIt(t *testing.T) {
+	column, _ := withColumn("currency / EUR / EUR")
+	signed := payroll(t)
+	signed.format("D6", `0.00" €"`)
+	differ := errors.New("the outposts differ")
+	for file, want := range map[string]error{painFile(t): differ, column: differ, signed.saved().String(): differ, payroll(t).saved().String(): nil} {
+		for _, answer := range []error{nil, differ} {
+			asked := map[entry.Outpost]bool{}
+			_, _, err := Payments(strings.NewReader(file), inEuros(), Options{CheckCurrency: func(payer entry.Account) error {
+				if asked[payer.Home()] {
+					t.Error("it asked one home twice")
+				}
+				asked[payer.Home()] = true
+				return answer
+			}})
+			if refused := want != nil && answer != nil; refused != errors.Is(err, differ) || !refused && err != nil {
+				t.Errorf("with the answer %v, %.40q gave %v", answer, file, err)
+			}
+		}
 	}
 }

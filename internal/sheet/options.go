@@ -24,8 +24,21 @@ type Options struct {
 	DebitNow bool
 	// Report, if set, is given what a pain.001 file calls itself and each of its rows. No other file is then read.
 	Report *iso20022.Report
-	// CheckCurrency, if set, fails if a payer's home takes no file that names a currency just now. It is called once for each home of a pain.001.
+	// CheckCurrency, if set, fails if a payer's home takes no file that names a currency just now. It is called once for each home of such a file.
 	CheckCurrency func(payer entry.Account) error
 	// Now gives the time at a payer's home. It is called once for each home that has dates to pay. The default is this machine's time.
 	Now func(payer entry.Account) (time.Time, error)
+}
+
+func (o Options) checkCurrency(payments []Payment) error {
+	var checked entry.Outposts
+	for i := 0; i < len(payments) && o.CheckCurrency != nil; i++ {
+		if payer := payments[i].From; !checked.Has(payer.Home()) {
+			if err := o.CheckCurrency(payer); err != nil {
+				return err
+			}
+			checked |= 1 << payer.Home()
+		}
+	}
+	return nil
 }

@@ -62,6 +62,9 @@ func Payments(source io.Reader, n *network.Network, o Options) (payments []Payme
 	if err == nil {
 		err = t.confirm()
 	}
+	if err == nil && t.namesCurrency() {
+		err = o.checkCurrency(payments)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

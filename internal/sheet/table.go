@@ -64,6 +64,8 @@ type table struct {
 	spare    int // rows that have been passed over
 	// worksheet names the one that is read, if the workbook shows several.
 	worksheet string
+	// sign is set for a workbook. Once the rows are read, it has a currency's sign if any amount showed one.
+	sign *string
 
 	options Options
 	extras  *extraColumns
@@ -118,6 +120,11 @@ func (t *table) confirm() error {
 	}
 	t.totals.doubtEnds(&t.doubts)
 	return t.totals.control(t.options, &t.doubts, t.settled)
+}
+
+// namesCurrency reports whether a sheet that has been read has a column of currencies, or shows one beside an amount.
+func (t *table) namesCurrency() bool {
+	return t.sign != nil && *t.sign != "" || slices.ContainsFunc(t.extras.columns, func(c *extraColumn) bool { return c.holds == holdsCurrencies })
 }
 
 func findTable(source io.Reader, worksheet string, l layout, currency network.Currency) (*table, error) {

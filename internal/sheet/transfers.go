@@ -50,14 +50,8 @@ func readTransfers(source io.Reader, n *network.Network, o Options) (payments []
 	if len(payments) == 0 {
 		return nil, nil, errors.New("it has no payments")
 	}
-	var checked entry.Outposts
-	for i := 0; i < len(payments) && o.CheckCurrency != nil; i++ {
-		if payer := payments[i].From; !checked.Has(payer.Home()) {
-			if err := o.CheckCurrency(payer); err != nil {
-				return nil, nil, err
-			}
-			checked |= 1 << payer.Home()
-		}
+	if err := o.checkCurrency(payments); err != nil {
+		return nil, nil, err
 	}
 	if dated > 0 {
 		notes = append(notes, fmt.Sprintf("Payments whose execution date is ahead are debited now, and can be spent from that date: %d of %d.", dated, len(payments)))

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"errors"
 	"os"
 	"reflect"
 	"regexp"
@@ -150,19 +149,6 @@ func TestBytesThatAreNotTheDeclaredUTF8StopAPain001(t *testing.T) {
 	for _, label := range []string{"UTF-8", "utf8"} {
 		if got, err := read(painFile(t, "UTF-8", label, "é", "\xe9")); got != nil || err == nil {
 			t.Errorf("declared as %s: got %v, %v", label, got, err)
-		}
-	}
-}
-
-func TestAPaymentFileAsksEachHomeAboutTheCurrency(t *testing.T) {
-	for _, answer := range []error{nil, errors.New("the outposts differ")} {
-		asked := 0
-		_, _, err := Payments(strings.NewReader(painFile(t)), inEuros(), Options{CheckCurrency: func(entry.Account) error {
-			asked++
-			return answer
-		}})
-		if asked != 1 || !errors.Is(err, answer) {
-			t.Errorf("it asked %d times, and gave %v for the answer %v", asked, err, answer)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func openWorkbook(source io.Reader, wanted string, l layout, currency network.Cu
 		return nil, &WorksheetsError{candidates}
 	}
 	w.header, err = closest.result()
-	t := &table{header: w.header, records: w.records}
+	t := &table{header: w.header, records: w.records, sign: &w.ownSign}
 	if len(names) > 1 {
 		t.worksheet = w.Name
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** A file was compared only with the code of the replica that took it.
 
-**Fix.** An outpost that has the alarm `currency` takes no pacs.008, pacs.004 or pain.001. Before it has heard the other outpost, it can't know.
+**Fix.** An outpost that has the alarm `currency` takes no pacs.008, pacs.004 or pain.001, and no sheet that names a currency. Before it has heard the other outpost, it can't know.
 
-**Test.** `clearing.TestAMessageWaitsForItsOutpostItsDayAndOneCurrency`, `sheet.TestAPaymentFileAsksEachHomeAboutTheCurrency`.
+**Test.** `clearing.TestAMessageWaitsForItsOutpostItsDayAndOneCurrency`, `sheet.TestAFileThatNamesACurrencyAsksEachHomeAboutIt`.
 
-**Cost.** A pain.001 makes one more call to each payer's home.
+**Cost.** Such a file makes one more call to each payer's home, and sends nothing unless all of them answer.
