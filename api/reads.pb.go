@@ -1638,7 +1638,7 @@ type AccountFeedPage struct {
 	// They are no new payments. Handle them after the entries.
 	LateDetails []*Entry `protobuf:"bytes,50,rep,name=late_details,json=lateDetails,proto3" json:"late_details,omitempty"`
 	// Requests to pay that have expired with no answer. Each comes once, as soon as a call finds that the other account's home has been heard
-	// up to its time. After `taken_back` for either home they come again. Handle them after the entries. A request that is not final can still come as an entry later.
+	// up to its time. After `taken_back` for either home they come again. Handle them after the entries.
 	Expired       []*Entry `protobuf:"bytes,60,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -124,7 +124,7 @@ A place moves only up to the time to which that outpost has been heard. Every re
 A restore can lose an answer, so `taken_back` moves that outpost's place back to the feed's start, and its expiries come again.
 
 The checker first required every request to come as an entry before it came as expired. Seed 29500011 of `TestRandomSchemeRestores` showed that one account's feed doesn't promise that: it had given entry 478 from beyond a gap, and so gave request 422 only once that was final.
-The checker now allows just that case. Holding the expiry until the request is final would have let any dark outpost delay it. No second model has read this change, or the feature.
+The checker now allows just that case. Holding the expiry until the request is final would have let any dark outpost delay it. No second model has read this change, or the feature. [The feed has since been mended](bugs/Q116.md), and the checker is strict again.
 
 A reader asks with `expiries`, as it does for late details. Each call then scans the calendar once for each outpost, which other feeds are spared. That cost has not been timed.
 Nothing wakes a waiting call for an expiry. The next call finds it, and a call waits 30 seconds at most.

@@ -16,8 +16,6 @@ type Expiries struct {
 	checker *Checker
 	// fed has the requests that the feed has given as entries, and expired those that it has given as expired.
 	fed, expired map[requestKey]bool
-	// newest is by stream: the highest number that the feed has given.
-	newest [entry.MaxOutposts]entry.Number
 }
 
 // requestKey is what a request and its answer both say. It has no incarnation, which a restore can change between the two.
@@ -33,7 +31,7 @@ func keyOfRequest(n entry.Number, e *entry.Entry) requestKey {
 
 // NewExpiries returns an Expiries that has read nothing.
 func (c *Checker) NewExpiries(home entry.Outpost, account entry.Account) *Expiries {
-	return &Expiries{Home: home, Account: account, checker: c, fed: map[requestKey]bool{}, expired: map[requestKey]bool{}}
+	return &Expiries{home, account, c, map[requestKey]bool{}, map[requestKey]bool{}}
 }
 
 func (x *Expiries) has(a entry.Account) bool {
@@ -47,21 +45,18 @@ func (x *Expiries) fail(k requestKey, what string) {
 // Fed takes the feed's next page.
 func (x *Expiries) Fed(takenBack []entry.ID, entries, expired []FeedEntry) {
 	for _, void := range takenBack {
-		x.newest[void.Stream] = min(x.newest[void.Stream], void.Number-1)
 		maps.DeleteFunc(x.expired, func(k requestKey, _ bool) bool {
 			return k.sender.Home() == void.Stream || k.payer.Home() == void.Stream
 		})
 	}
 	for _, e := range entries {
-		if x.newest[e.ID.Stream] = max(x.newest[e.ID.Stream], e.ID.Number); e.Kind == entry.Ask {
+		if e.Kind == entry.Ask {
 			x.fed[keyOfRequest(e.ID.Number, &e.Entry)] = true
 		}
 	}
 	for _, e := range expired {
 		k := keyOfRequest(e.ID.Number, &e.Entry)
-		// One account's feed leaves out a pending entry if it has given a later one of that stream from beyond a gap.
-		overtaken := !x.Account.None() && !e.Final && e.ID.Stream != x.Home && x.newest[e.ID.Stream] > k.number
-		if !x.fed[k] && !overtaken {
+		if !x.fed[k] {
 			x.fail(k, "has expired, and the feed has not given it")
 		} else if x.expired[k] {
 			x.fail(k, "has expired twice")

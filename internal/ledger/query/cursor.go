@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/spans"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/closing"
 )
@@ -118,4 +119,39 @@ func (m moment) cutWidth(cursor []byte) (streams int, rest []byte) {
 		return m.founders, cursor
 	}
 	return int(cursor[1]), cursor[2:]
+}
+
+func countRanges(byStream []spans.Set) (count int) {
+	for _, numbers := range byStream {
+		count += len(numbers)
+	}
+	return count
+}
+
+// prependNumbers puts a tag and some numbers of each stream before a cursor, unless there are none.
+func prependNumbers(tag byte, byStream []spans.Set, cursor []byte) []byte {
+	if countRanges(byStream) == 0 {
+		return cursor
+	}
+	buf := []byte{tag, byte(len(byStream))}
+	for _, numbers := range byStream {
+		buf = numbers.Append(buf)
+	}
+	return append(buf, cursor...)
+}
+
+// cutNumbers undoes prependNumbers. What is left of a damaged cursor is empty, which no feed takes.
+func cutNumbers(tag byte, mostRanges int, cursor []byte) (byStream []spans.Set, rest []byte) {
+	if len(cursor) == 0 || cursor[0] != tag {
+		return nil, cursor
+	}
+	r := wire.Reader{Rest: cursor[1:]}
+	byStream = make([]spans.Set, r.Below(entry.MaxOutposts+1))
+	for s := range byStream {
+		byStream[s] = spans.Read(&r)
+	}
+	if countRanges(byStream) > mostRanges {
+		r.Fail()
+	}
+	return byStream, r.Rest
 }

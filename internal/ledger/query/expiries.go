@@ -82,7 +82,7 @@ func (qs *Queries) expiriesCertain() ([]entry.Time, error) {
 	return certain, err
 }
 
-// FollowExpiries gives a feed's next page, with the requests that have Expired. Each comes once, when the feed has caught up.
+// FollowExpiries gives a feed's next page, with the requests that have Expired. Each comes once, and after the request itself.
 // When a restore takes back entries of either account's home, which may include an answer, that outpost's come again.
 func (qs *Queries) FollowExpiries(f ExpiryFeed, cursor []byte) (_ Page, err error) {
 	places, inner := cutExpiryPlaces(cursor)

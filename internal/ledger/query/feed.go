@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/dating"
+	"meridian.example/meridian/internal/ledger/formats"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -91,6 +92,7 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 	if err != nil {
 		return page, err
 	}
+	unread, cursor := cutOvertaken(cursor, len(at.tip.Counts))
 	releases, cursor := cutReleasePlace(cursor, len(at.tip.Counts))
 	place, err := at.resumeFeed(cursor, &page)
 	if err != nil {
@@ -138,6 +140,10 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 			if err != nil || len(page.Rows) == limit {
 				return err
 			}
+			// An older replica would refuse a cursor that notes a gap.
+			if at.format >= formats.V8 && !unread.pass(at.view, done[row.Outpost], &row) {
+				continue
+			}
 			done[row.Outpost], row.Unreleased = row.Number, row.Unreleased && row.To != id || releases.waits(id, &row)
 			if row.To == id && qs.namesLostPayee(&at, row.Outpost, row.Number, &row.Entry) {
 				continue
@@ -162,14 +168,22 @@ func (qs *Queries) feed(id entry.Account, cursor []byte, limit int, unreleased b
 		return nil
 	}
 	err = drain(final, func(s entry.Outpost) (_, _ entry.Number) { return at.tip.Counts[s], at.tip.Counts[s] })
+	if unread.keep(place); err == nil {
+		err = qs.giveOvertaken(&at, id, unread, belongs, &page, limit)
+	}
 	if err == nil && len(page.Rows) < limit {
 		for s := range seen {
 			seen[s] = max(seen[s], final[s])
 		}
-		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
+		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) {
+			if unread.full() {
+				return at.view.Count(s), at.view.Count(s)
+			}
+			return unbounded, at.view.Count(s)
+		})
 	}
 	err = cmp.Or(err, qs.markCleared(at, page.Rows))
-	page.Next = releases.before(at.encodeFeed(place))
+	page.Next = unread.before(releases.before(at.encodeFeed(place)))
 	if err == nil && len(page.Rows) == 0 && (home != qs.Home || qs.Summary().Roster.Leaving.Has(home)) {
 		page.NextRelease, err = at.nextRelease(id, &releases)
 	}

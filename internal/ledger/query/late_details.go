@@ -29,7 +29,7 @@ type lateFeed struct {
 
 // Feed gives an account's next events. Each entry comes exactly once as final,
 // in final order. Before that it comes once as pending, unless it is final by
-// then or a later entry of its stream was seen first. A cursor is good on
+// then. A cursor is good on
 // every replica of the outpost, and after any restore. The page then says what that took back.
 // A dated credit comes only once it is released, and so may come out of order.
 func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {

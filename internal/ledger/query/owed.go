@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/spans"
-	"meridian.example/meridian/internal/base/wire"
 )
 
 // owed is by stream: numbers whose credits with details are just those that a feed has given as pending, and has yet to give again.
@@ -20,39 +19,10 @@ const (
 	mostOwed = 4096
 )
 
-func (o owed) ranges() (count int) {
-	for _, numbers := range o {
-		count += len(numbers)
-	}
-	return count
-}
+func (o owed) before(cursor []byte) []byte { return prependNumbers(owedCursor, o, cursor) }
 
-func (o owed) before(cursor []byte) []byte {
-	if o.ranges() == 0 {
-		return cursor
-	}
-	buf := []byte{owedCursor, byte(len(o))}
-	for _, numbers := range o {
-		buf = numbers.Append(buf)
-	}
-	return append(buf, cursor...)
-}
-
-// cutOwed undoes before. What is left of a damaged cursor is empty, which no feed takes.
-func cutOwed(cursor []byte) (o owed, rest []byte) {
-	if len(cursor) == 0 || cursor[0] != owedCursor {
-		return nil, cursor
-	}
-	r := wire.Reader{Rest: cursor[1:]}
-	o = make(owed, r.Below(entry.MaxOutposts+1))
-	for s := range o {
-		o[s] = spans.Read(&r)
-	}
-	if o.ranges() > mostOwed {
-		r.Fail()
-	}
-	return o, r.Rest
-}
+// cutOwed undoes before.
+func cutOwed(cursor []byte) (owed, []byte) { return cutNumbers(owedCursor, mostOwed, cursor) }
 
 // add takes in some credits of a stream. It also takes in the numbers between each and the range before it, if mayJoin passes
 // them, so that a backlog needs only one range. mayJoin is asked in rising order.
@@ -74,7 +44,7 @@ func (o owed) bound() {
 		stream int
 		entry.Range
 	}
-	excess := o.ranges() - mostOwed
+	excess := countRanges(o) - mostOwed
 	if excess <= 0 {
 		return
 	}

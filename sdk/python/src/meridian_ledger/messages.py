@@ -38,7 +38,7 @@ class AccountFeedPage:
     They are no new payments. Handle them after the entries."""
     expired: list[Entry] = field(default_factory=list)
     """Requests to pay that have expired with no answer. Each comes once, as soon as a call finds that the other account's home has been heard
-    up to its time. After `taken_back` for either home they come again. Handle them after the entries. A request that is not final can still come as an entry later."""
+    up to its time. After `taken_back` for either home they come again. Handle them after the entries."""
 
 
 @dataclass(kw_only=True, slots=True)
