@@ -54,14 +54,17 @@ type party struct {
 	places, vague int
 	// looking bounds its woken reads that are running, so that only a few are ever ahead of another token's.
 	looking chan struct{}
-	lines   map[*gate.Connection]*line
+	// spare has the places that its lines share, beyond the one that each owns.
+	spare chan struct{}
+	lines map[*gate.Connection]*line
 }
 
 // line is a token's waiting reads on one connection. Only a few may be awake, which lasts until their answers have been
-// taken. So a connection that is not read keeps only a few pages, and holds up only its own reads.
+// taken. So a connection that is not read keeps only a few pages, and holds up only its own reads. All but one of them
+// need a spare place of the party's, so a whole pool that is not read keeps about one page for each connection.
 type line struct {
-	reads int
-	awake chan struct{}
+	reads      int
+	awake, own chan struct{}
 }
 
 // takePlaces makes sure that the waiter has the places for a request of so many bytes.
@@ -75,7 +78,7 @@ func (l *lobby) takePlaces(w *waiter, request int64) *rpc.Problem {
 	}
 	p, room, limits := l.parties[w.ID], l.places, w.limits
 	if p == nil {
-		p = &party{looking: make(chan struct{}, limits.awake), lines: map[*gate.Connection]*line{}}
+		p = &party{looking: make(chan struct{}, limits.awake), spare: make(chan struct{}, 2*limits.awake), lines: map[*gate.Connection]*line{}}
 	}
 	// Waiting reads can last for ever, so they leave room for the largest call and for idle connections. A newcomer must not take the place of one that is between two calls.
 	spare := l.share.Spare() - int64(memory.Idle) - gate.FewIdle*front.SecureBytes
@@ -96,7 +99,7 @@ func (l *lobby) takePlaces(w *waiter, request int64) *rpc.Problem {
 	}
 	if w.party == nil {
 		if w.line = p.lines[w.connection]; w.line == nil {
-			w.line = &line{awake: make(chan struct{}, limits.awake)}
+			w.line = &line{awake: make(chan struct{}, limits.awake), own: make(chan struct{}, 1)}
 		}
 		w.line.reads++
 		l.parties[w.ID], l.waiters[w], p.lines[w.connection], w.party = p, struct{}{}, w.line, p

@@ -232,7 +232,7 @@ func TestAPoolThatIsNotReadKeepsFewSlots(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			index.Changed(topic)
 		}
-		if synctest.Wait(); heard.Load() != each || begun.Load() > int64(pool*ss.staff.awake) {
+		if synctest.Wait(); heard.Load() != each || begun.Load() > int64(pool+2*ss.staff.awake) {
 			t.Errorf("%d healthy reads ran, and %d reads are stuck", heard.Load(), begun.Load())
 		}
 		close(readAgain)

@@ -330,44 +330,68 @@ func TestKnownIssueWithAMemorySettingALargeRequestIsRefusedWhileMemoryIsShort(t 
 	knowntest.ExpectFailure(t, problem == nil, "it gets %v", problem)
 }
 
+// justThatCall is a budget for the largest call and the flood's connections, and allLent one that waiting reads take whole.
+const justThatCall, allLent = largestCall + 41*secureBytes, memory.ForParts / 3
+
+// largestInAFlood sends five of the largest batches amid others' calls. It gives how many were turned away, and what the flood's calls held.
+func largestInAFlood(t *testing.T, ss *Shares, budget, declared int64) (turnedAway int, flood int64) {
+	sweeping(t, ss)
+	ss.room.budget.Resize(budget)
+	others, stop := context.WithCancel(t.Context())
+	var busy sync.WaitGroup
+	if budget == allLent {
+		busy.Go(func() { fullHouse(others, ss) })
+	}
+	for id := range token.ID(40) {
+		busy.Go(func() {
+			for others.Err() == nil {
+				sendBatch(others, ss, id+2, 200<<10, 200<<10, 4000, time.Millisecond)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	flood = ss.room.general.Held()
+	for range 5 {
+		if !sendBatch(t.Context(), ss, 1, declared, api.MaxBatchBytes, api.MaxBatch, time.Millisecond) {
+			turnedAway++
+		}
+		time.Sleep(77 * time.Millisecond)
+	}
+	stop()
+	if busy.Wait(); ss.used() != 0 {
+		t.Errorf("%d bytes stay taken", ss.used())
+	}
+	return turnedAway, flood
+}
+
 func TestTheLargestBatchGetsItsTurnInAFlood(t *testing.T) {
 	longtest.Slow(t)
 	for name, declared := range map[string]int64{"of a known length": api.MaxBatchBytes, "of an unknown length": -1} {
-		const justThatCall, allLent = largestCall + 41*secureBytes, memory.ForParts / 3
 		for _, budget := range []int64{memory.ForParts, justThatCall + int64(memory.Caller), allLent} {
 			inFakeTime(t, func(t *testing.T) {
 				ss := leastShares()
-				sweeping(t, ss)
-				ss.room.budget.Resize(budget)
-				others, stop := context.WithCancel(t.Context())
-				var busy sync.WaitGroup
-				if budget == allLent {
-					busy.Go(func() { fullHouse(others, ss) })
+				turnedAway, flood := largestInAFlood(t, ss, budget, declared)
+				if budget < memory.ForParts && flood > budget-int64(memory.Caller) {
+					t.Errorf("calls have %d MiB while memory is short", flood>>20)
 				}
-				for id := range token.ID(40) {
-					busy.Go(func() {
-						for others.Err() == nil {
-							sendBatch(others, ss, id+2, 200<<10, 200<<10, 4000, time.Millisecond)
-						}
-					})
-				}
-				time.Sleep(time.Second)
-				if used := ss.room.general.Held(); budget < memory.ForParts && used > budget-int64(memory.Caller) {
-					t.Errorf("calls have %d MiB while memory is short", used>>20)
-				}
-				for try := range 5 {
-					if !sendBatch(t.Context(), ss, 1, declared, api.MaxBatchBytes, api.MaxBatch, time.Millisecond) {
-						t.Errorf("try %d %s was turned away; the budget is %d MiB", try, name, budget>>20)
-					}
-					time.Sleep(77 * time.Millisecond)
-				}
-				stop()
-				if busy.Wait(); ss.used() != 0 {
-					t.Errorf("%d bytes stay taken", ss.used())
+				if turnedAway > 0 {
+					t.Errorf("%d tries %s were turned away; the budget is %d MiB", turnedAway, name, budget>>20)
 				}
 			})
 		}
+		inFakeTime(t, func(t *testing.T) {
+			if turnedAway, _ := largestInAFlood(t, newShares(), justThatCall, declared); turnedAway > 0 {
+				t.Errorf("with no memory setting, %d tries %s were turned away", turnedAway, name)
+			}
+		})
 	}
+}
+
+func TestKnownIssueWithAMemorySettingTheLargestBatchNeedsMoreThanItsOwnRoom(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		turnedAway, _ := largestInAFlood(t, leastShares(), justThatCall, api.MaxBatchBytes)
+		knowntest.ExpectFailure(t, turnedAway == 0, "%d tries of 5 were turned away", turnedAway)
+	})
 }
 
 func TestSlowReadersGiveWayOnlyToCallsThatLackRoom(t *testing.T) {

@@ -31,9 +31,9 @@ type waiter struct {
 	lobby  *lobby
 	limits *limits
 	news   chan struct{}
-	// alarm, if set, ends the next sleep even without news. awake says that it has a place in its line.
+	// alarm, if set, ends the next sleep even without news. While it is awake, place is its line's own or its party's spare.
 	alarm time.Time
-	awake bool
+	place chan struct{}
 
 	// The rest is written under the lobby's lock.
 	party  *party
@@ -127,7 +127,7 @@ func (w *waiter) sleep(ctx context.Context, until, alarm time.Time, vague bool) 
 		timer.Reset(time.Until(notBefore))
 		sleep(nil)
 	}
-	w.awake = acquire(ctx, w.line.awake)
+	w.joinLine(ctx)
 }
 
 // look runs f, in its turn if the read has just been woken.
@@ -150,19 +150,35 @@ func (w *waiter) look(ctx context.Context, woken bool, f func() (bool, error)) (
 
 // goToEndOfLine comes between a stream's pages. One that always has news would otherwise keep its place for ever.
 func (w *waiter) goToEndOfLine(ctx context.Context) {
-	if w.awake && len(w.line.awake) == cap(w.line.awake) {
+	if w.place != nil && (len(w.line.awake) == cap(w.line.awake) || len(w.party.spare) == cap(w.party.spare)) {
 		w.leaveLine()
 		w.suspend()
 		defer w.resume()
-		w.awake = acquire(ctx, w.line.awake)
+		w.joinLine(ctx)
+	}
+}
+
+// joinLine waits until the read may be awake, or ctx ends.
+func (w *waiter) joinLine(ctx context.Context) {
+	if !acquire(ctx, w.line.awake) {
+		return
+	}
+	select {
+	case w.line.own <- struct{}{}:
+		w.place = w.line.own
+	case w.party.spare <- struct{}{}:
+		w.place = w.party.spare
+	case <-ctx.Done():
+		<-w.line.awake
 	}
 }
 
 func (w *waiter) leaveLine() {
-	if w.awake {
+	if w.place != nil {
+		<-w.place
 		<-w.line.awake
 	}
-	w.awake = false
+	w.place = nil
 }
 
 func (w *waiter) leave() {
