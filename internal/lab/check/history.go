@@ -274,6 +274,12 @@ func (r *replay) finish(end error) error {
 		r.fail(RuleGrowth, "the history ends, but its outpost had shown final position %d", floor)
 	}
 	r.settings.Roster = Roster{r.roster.joined &^ entry.FirstOutposts(r.network.Founders()), r.roster.leaving, r.roster.left}
+	r.settings.closed = map[entry.Account]bool{}
+	for id := range r.settings.accounts {
+		if !r.closedInto(id).None() {
+			r.settings.closed[id] = true
+		}
+	}
 	if len(r.settings.Accounts()) > 0 || r.settings.Roster != (Roster{}) {
 		r.summary.Settings = r.settings
 	}

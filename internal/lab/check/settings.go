@@ -14,7 +14,9 @@ type Settings struct {
 	at entry.Outpost
 	// accounts has those that were renamed or limited. Only an account's home shows its limit.
 	accounts map[entry.Account]accountSettings
-	Roster   Roster
+	// closed has those of them that the history has closed.
+	closed map[entry.Account]bool
+	Roster Roster
 }
 
 // Roster sorts the outposts that have joined a running network, that have announced their leave, and that have left.
@@ -65,7 +67,11 @@ func (s *Settings) Contradicted(id entry.Account, shown ShownAccount) (kinds []e
 	if a.renamed != 0 && xxh3.HashString(shown.Name) != a.nameHash {
 		kinds = append(kinds, entry.Rename)
 	}
-	if a.limited != 0 && id.Home() == s.at && !shown.Closed && shown.PerDay != a.perDay {
+	switch {
+	case a.limited == 0 || id.Home() != s.at:
+	case shown.Closed != s.closed[id]:
+		kinds = append(kinds, entry.Close)
+	case !shown.Closed && shown.PerDay != a.perDay:
 		kinds = append(kinds, entry.Limit)
 	}
 	return kinds
@@ -79,6 +85,8 @@ func (c *Checker) SawAccount(s *Settings, id entry.Account, shown ShownAccount, 
 		case slices.Contains(later, kind):
 		case kind == entry.Rename:
 			c.Fail(RuleName, "%s gives %s the name %q, and %s gave it another", at, account, shown.Name, c.id(id.Home(), a.renamed))
+		case kind == entry.Close:
+			c.Fail(RuleClosed, "%s and its history differ on whether %s is closed, and so on whether its daily limit holds", at, account)
 		default:
 			c.Fail(RuleLimit, "%s doesn't give %s the daily limit that %s set", at, account, c.id(id.Home(), a.limited))
 		}

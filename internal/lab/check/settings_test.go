@@ -13,13 +13,15 @@ func TestAnOutpostShowsTheNamesAndLimitsOfItsHistory(t *testing.T) {
 		later []entry.Kind
 		want  Rule
 	}{
-		"the last of each":               {shown: ShownAccount{Name: "Ada", PerDay: NoLimit}},
-		"a blank name":                   {at: 1, shown: ShownAccount{Name: "", PerDay: NoLimit}, want: RuleName},
-		"an earlier name":                {shown: ShownAccount{Name: "Anna", PerDay: NoLimit}, want: RuleName},
-		"a name that is not final yet":   {shown: ShownAccount{Name: "Adele", PerDay: NoLimit}, later: []entry.Kind{entry.Rename}},
-		"a lifted limit as one of zero":  {shown: ShownAccount{Name: "Ada", PerDay: 0}, later: []entry.Kind{entry.Rename}, want: RuleLimit},
-		"a limit that is not final yet":  {shown: ShownAccount{Name: "Ada", PerDay: 5}, later: []entry.Kind{entry.Limit}},
-		"a limit that only home can say": {at: 1, shown: ShownAccount{Name: "Ada", PerDay: 0}},
+		"the last of each":                {shown: ShownAccount{Name: "Ada", PerDay: NoLimit}},
+		"a blank name":                    {at: 1, shown: ShownAccount{Name: "", PerDay: NoLimit}, want: RuleName},
+		"an earlier name":                 {shown: ShownAccount{Name: "Anna", PerDay: NoLimit}, want: RuleName},
+		"a name that is not final yet":    {shown: ShownAccount{Name: "Adele", PerDay: NoLimit}, later: []entry.Kind{entry.Rename}},
+		"a lifted limit as one of zero":   {shown: ShownAccount{Name: "Ada", PerDay: 0}, later: []entry.Kind{entry.Rename}, want: RuleLimit},
+		"a limit that is not final yet":   {shown: ShownAccount{Name: "Ada", PerDay: 5}, later: []entry.Kind{entry.Limit}},
+		"a closure that is in no entry":   {shown: ShownAccount{Name: "Ada", PerDay: NoLimit, Closed: true}, want: RuleClosed},
+		"a closure that is not final yet": {shown: ShownAccount{Name: "Ada", PerDay: NoLimit, Closed: true}, later: []entry.Kind{entry.Close}},
+		"a limit that only home can say":  {at: 1, shown: ShownAccount{Name: "Ada", PerDay: 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker, rows := goodRun().Checker, []row{
