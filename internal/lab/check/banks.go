@@ -31,6 +31,8 @@ type Bank struct {
 	locked map[entry.Account]bool
 	// closures has the number of the first closure of one account into another, after which the outpost sends money on with no key.
 	closures map[[2]entry.Account]entry.Number
+	// ordered has the numbers that its own requests were answered with, and unkeyed those of its accounts' payments that came with no key. None may be in both.
+	ordered, unkeyed map[entry.Number]bool
 	// last is the latest final entry, and firstKeyed the first own entry that had a key.
 	last       FeedEntry
 	firstKeyed entry.Number
@@ -47,6 +49,7 @@ func (c *Checker) NewBank(home entry.Outpost, accounts entry.AccountRanges, limi
 	return &Bank{
 		Home: home, Accounts: accounts, Limit: limit, checker: c, fed: map[entry.ID]FeedEntry{}, sent: map[string]Fields{},
 		captured: map[capture]bool{}, locked: map[entry.Account]bool{}, closures: map[[2]entry.Account]entry.Number{},
+		ordered: map[entry.Number]bool{}, unkeyed: map[entry.Number]bool{},
 	}
 }
 
@@ -59,6 +62,20 @@ func (b *Bank) Sent(key string, sender entry.Account, f Fields, of *entry.ID) {
 		b.sent[key] = f
 	} else if b.Has(f.From) && of != nil {
 		b.captured[capture{*of, f.Amount}] = true
+	}
+}
+
+// Accepted notes the entry that a request has made, under a key of the sender's. It is for networks with no restores.
+func (b *Bank) Accepted(sender entry.Account, n entry.Number) {
+	if b.Has(sender) {
+		b.ordered[n] = true
+		b.requireKey(n)
+	}
+}
+
+func (b *Bank) requireKey(n entry.Number) {
+	if b.ordered[n] && b.unkeyed[n] {
+		b.fail(entry.ID{Stream: b.Home, Number: n}, "has no key, though its bank sent it")
 	}
 }
 
@@ -104,6 +121,10 @@ func (b *Bank) Fed(takenBack []entry.ID, entries []FeedEntry) {
 
 func (b *Bank) checkKey(e *FeedEntry) {
 	route, of := [2]entry.Account{e.From, e.To}, e.Extras.Fields().Other
+	if e.Kind == entry.Payment && e.Key == "" && b.Has(e.From) && b.firstKeyed != 0 && e.ID.Number >= b.firstKeyed {
+		b.unkeyed[e.ID.Number] = true
+		b.requireKey(e.ID.Number)
+	}
 	closure, closed := b.closures[route]
 	switch sent := b.sent[e.Key]; {
 	case e.Kind == entry.Close && (!closed || e.ID.Number < closure):

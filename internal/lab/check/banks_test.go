@@ -89,3 +89,27 @@ func TestWhoMayLiftAFreezeIsJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPaymentThatItsBankDidNotSendMayLackAKey(t *testing.T) {
+	own, other, hold := entry.NewAccount(0, 1), entry.NewAccount(0, 2), entry.ID{Number: 1}
+	fed := func(n entry.Number, e entry.Entry, key string) FeedEntry {
+		e.From, e.To = own, other
+		return FeedEntry{Entry: e, ID: entry.ID{Number: n}, Key: key}
+	}
+	for name, last := range map[string]entry.Entry{
+		"to a closed account's heir":  {Amount: 3},
+		"a capture that both ask for": {Amount: 3, Extras: entry.Extra{Sum: 5, Other: hold}.Pack()},
+	} {
+		for _, sender := range []entry.Account{own, other} {
+			checker := New(network.Scaled(1, 1))
+			b := checker.NewBank(0, entry.RangesOf(entry.AccountRange{First: 1, Last: 1}), 0)
+			b.Sent("k", own, Fields{From: own, To: other, Amount: 3}, nil)
+			b.Sent("theirs", other, Fields{From: own, To: other, Amount: 3}, &hold)
+			b.Fed(nil, []FeedEntry{fed(2, entry.Entry{Amount: 3}, "k"), fed(3, entry.Entry{Kind: entry.Close}, ""), fed(4, last, "")})
+			b.Accepted(sender, 4)
+			if found := checker.Findings(); (len(found) > 0) != (sender == own) {
+				t.Errorf("%s, sent by %v: %v", name, sender, found)
+			}
+		}
+	}
+}

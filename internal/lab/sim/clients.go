@@ -143,7 +143,9 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 			answer.Number = a.Number
 		}
 		if a.Outcome == ledger.Accepted && r.Kind != request.Cancel {
-			w.noteSale(r, a.ID(home))
+			if w.noteSale(r, a.ID(home)); w.banks != nil {
+				w.banks[home].Accepted(r.Scope(), a.Number)
+			}
 			if c.batch.Masks != nil {
 				w.masked[r.Key] = fields
 			}
@@ -160,6 +162,9 @@ func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
 			if !freezes {
 				w.noteOpened(a.Account)
 			}
+		}
+		if freezes && a.Reason == request.AccountClosed {
+			w.saidClosed = append(w.saidClosed, r.From)
 		}
 		if first && freezes && w.banks != nil {
 			w.banks[home].Managed(r.From, r.Kind, c.batch.Bank.ID != 0, answer)

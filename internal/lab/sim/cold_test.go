@@ -515,7 +515,12 @@ func TestFiveReplicasKeepTheHistoryThroughWipes(t *testing.T) {
 }
 
 // TestRandomRestoresWithColdFiles destroys outposts whose replicas may still be reading from the vault that they were last restored from.
-func TestRandomRestoresWithColdFiles(t *testing.T) {
+func TestRandomRestoresWithColdFiles(t *testing.T) { restoreWithColdFiles(t, false) }
+
+// TestRandomRestoresWithColdFilesAndGaps has replicas keep so little log that their vaults' logs have gaps. A restore may name one, and nothing else.
+func TestRandomRestoresWithColdFilesAndGaps(t *testing.T) { restoreWithColdFiles(t, true) }
+
+func restoreWithColdFiles(t *testing.T, gaps bool) {
 	longtest.Only(t)
 	t.Parallel()
 	eachTenthSeed(t, func(t *testing.T, v Variant) {
@@ -523,8 +528,12 @@ func TestRandomRestoresWithColdFiles(t *testing.T) {
 			return
 		}
 		v.Shops = v.Seed%2 == 0
-		s, stop := beginLosses(t, v, (*World).addHealthyVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
-		s.vaultsAlone = true
+		addVaults := (*World).addHealthyVaults
+		if gaps {
+			addVaults = (*World).AddVaults
+		}
+		s, stop := beginLosses(t, v, addVaults, func(w *World) { w.makeFilesCold(pick[int64](w.Sim, 16<<10, 128<<10)) })
+		s.vaultsAlone, s.logsHaveGaps = true, gaps
 		for range 20 {
 			s.Submit(s.Bulk(s.anyOutpost(), 1000))
 			s.Sim.Run(200 * ms)

@@ -45,6 +45,8 @@ type lossStorm struct {
 	// vaultsAlone has restores see nothing but healthy vaults. aSecondAgo is then a tick from at least that long ago.
 	vaultsAlone bool
 	aSecondAgo  int64
+	// logsHaveGaps says that replicas keep too little log for those vaults, so that a restore may name a gap.
+	logsHaveGaps bool
 	// scanned says how far each life's own stream has been searched for releases.
 	scanned map[*check.Life]scan
 	// recorded is datagrams to replay.

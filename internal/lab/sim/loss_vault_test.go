@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,10 +98,11 @@ func (s *lossStorm) restoreFromEveryCopy(first *Machine, r ledger.Restore) {
 	described, whole := check.Backup{Salvaged: !s.vaultsAlone && lost.disk != nil}, true
 	for {
 		choice, err := first.restoreFrom(all, r)
+		gap := false
 		if conflict, ok := errors.AsType[*copies.Conflict](err); ok {
 			all.discard, whole = append(all.discard, conflict.Sides[0]...), false
 		} else if unreadable, ok := errors.AsType[*copies.Unreadable](err); ok {
-			all.discard = append(all.discard, unreadable.Name)
+			all.discard, gap = append(all.discard, unreadable.Name), strings.HasSuffix(unreadable.Name, copies.GapSuffix)
 		} else {
 			s.Must(err)
 			if *narrate {
@@ -110,7 +112,7 @@ func (s *lossStorm) restoreFromEveryCopy(first *Machine, r ledger.Restore) {
 		}
 		// An outpost's very first snapshot may be on its way for as long as any command.
 		founding := len(s.Vaults[home].Objects("snapshots")) == 0 && (!lost.open || lost.ended-lost.began < time.Second)
-		s.Require(!s.vaultsAlone || founding, "a healthy vault is refused: %v", err)
+		s.Require(!s.vaultsAlone || founding || s.logsHaveGaps && gap, "a healthy vault is refused: %v", err)
 	}
 	for _, b := range given {
 		if whole && lost.open {

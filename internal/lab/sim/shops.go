@@ -16,6 +16,7 @@ type shopLoad struct {
 	holds, sales []sale
 	// closing has the accounts whose closure has been asked for.
 	closing map[entry.Account]bool
+	freezes
 }
 
 type sale struct {

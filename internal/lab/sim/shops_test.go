@@ -51,11 +51,27 @@ func unasked(e *entry.Entry) bool {
 	return e.Kind.OfOutpost() || e.Memo == entry.LeavingMemo || e.Kind == entry.Void && e.Memo == entry.ExpiryMemo || strings.HasPrefix(e.Memo, "From closed account")
 }
 
+// freezeOnce makes no retry, since one whose key a restore has lost is made again.
+func (c *lossClients) freezeOnce(r ledger.Request) {
+	if c.frozenBy == nil {
+		c.Checker.FreezesUnrecorded, c.frozenBy = true, map[entry.ID]entry.Account{}
+	}
+	c.sentOnce = append(c.sentOnce, r.From)
+	m := c.anyReplica(r.From.Home())
+	m.Receive(c.upTo(ms), func(to *replica.Replica) {
+		process := m.process
+		to.SubmitAsync(alone(r), func(receipt ledger.Receipt, err error) {
+			if m.process == process && err == nil && receipt.Answers[0].Outcome == ledger.Accepted {
+				c.frozenBy[receipt.Answers[0].ID(m.Home)] = r.From
+			}
+		})
+	})
+}
+
 func (c *lossClients) shop(home entry.Outpost) {
 	for _, r := range c.shopRequests(home) {
 		if r.Kind == entry.Freeze {
-			c.Checker.FreezesUnrecorded = true
-			c.anyReplica(r.From.Home()).Receive(c.upTo(ms), func(to *replica.Replica) { to.SubmitAsync(alone(r), func(ledger.Receipt, error) {}) })
+			c.freezeOnce(r)
 			continue
 		}
 		if r.Kind != request.Cancel {

@@ -162,6 +162,7 @@ func (w *World) Finish() entry.Hash {
 	w.requireAlike()
 	w.settleDetails()
 	w.settleExpiries(first)
+	w.settleFreezes(first)
 	w.requireResumable(first)
 	var histories []check.History
 	for home := range w.Outposts {
