@@ -97,7 +97,7 @@ and a catch-up flushes the cache of decoded blocks in between. That was the prod
 
 The simulated disks fail by the count of reads, so these need not be the same runs before and after.
 
-A whole run of 17dd6899 then took 1,968 s and 863 core-minutes, with a few other jobs beside it. **It failed.** Three failures have been fixed or answered since: a takeover straight after an abort, a feed on a bounded disk, and a 400 in a storm, whose cause is not established.
+A whole run of 17dd6899 then took 1,968 s and 863 core-minutes, with a few other jobs beside it. **It failed.** Three failures have been fixed or answered since: a takeover straight after an abort, a feed on a bounded disk, and [a 400 in a storm](bugs/Q101.md).
 Five seeds of `TestRandomBanks` failed `exactly-once` through a fault in the simulator's client. When a bank's freeze was refused because a shop had closed the account, it told the checker of the previous entry again.
 It now expects that refusal, and every seed passes. [A second model narrowed that change](scheme.md#a-second-reading-of-the-banks-checks).
 

@@ -157,13 +157,14 @@ func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 				}
 				return client.Reason(err) == api.ReasonHalted
 			})
-			s, err := l.Status(t.Context(), r)
-			o.check(err)
-			own := s.Outposts[mars]
-			if !slices.ContainsFunc(own.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == "fork" }) {
-				t.Fatalf("%s has the alarms %v", r.Name, own.Alarms)
-			}
-			held = max(held, own.Streams[mars].Held)
+			// A follower can pass on its leader's answer before it has applied the halt itself.
+			labtest.Await(t, r.Name+" to show the fork", func() bool {
+				s, err := l.Status(t.Context(), r)
+				o.check(err)
+				own := s.Outposts[mars]
+				held = max(held, own.Streams[mars].Held)
+				return slices.ContainsFunc(own.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == "fork" })
+			})
 		}
 		return held
 	}

@@ -272,6 +272,7 @@ func TestSeparateMachines(t *testing.T) {
 				n.Speed, n.Links[0].Delay, n.Links[1].Delay = 1, 0, 0
 			}
 			o.check(lab.Place(n, 0))
+			t.Cleanup(lab.HoldPorts(n))
 			text, err := n.Marshal()
 			o.check(err)
 			o.write("network.toml", strings.ReplaceAll(string(text), "127.0.0.1", "LOCALHOST"))

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -66,6 +68,25 @@ func TestALeaverThatIsRestoredAfterItHasRetiredLeavesTheAdminFolder(t *testing.T
 		return strings.Contains(string(out), "halted")
 	})
 	o.run(retire, 0, "ceres has retired")
+}
+
+// awaitSentFromMars lets a payment that Mars has just acknowledged leave for Earth. It leaves at one of
+// the leader's next ticks, which a starved machine may put off for any time.
+func (o *operator) awaitSentFromMars() {
+	o.t.Helper()
+	l, sent := o.lab(), uint64(0)
+	for range 10 {
+		labtest.Await(o.t, "Mars's leader to send more", func() bool {
+			leader, err := l.Leader(o.t.Context(), mars)
+			o.check(err)
+			status, _ := l.Status(o.t.Context(), leader)
+			before := sent
+			if i := slices.IndexFunc(status.GetLinks(), func(l *api.LinkStatus) bool { return l.To == "earth" }); i >= 0 {
+				sent = status.Links[i].SentBytes
+			}
+			return sent != before
+		})
+	}
 }
 
 func TestAMoveStrandsNoPaymentInFlightAndNoOutpost(t *testing.T) {

@@ -5,7 +5,6 @@ package cli_test
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,25 +36,6 @@ func (o *operator) replacePayment(uncommitted, acknowledged []*api.Payment) (dep
 	return deposed, o.pay(acknowledged)[0]
 }
 
-// awaitSentFromMars lets a payment that Mars has just acknowledged leave for Earth. It leaves at one of
-// the leader's next ticks, which a starved machine may put off for any time.
-func (o *operator) awaitSentFromMars() {
-	o.t.Helper()
-	l, sent := o.lab(), uint64(0)
-	for range 10 {
-		labtest.Await(o.t, "Mars's leader to send more", func() bool {
-			leader, err := l.Leader(o.t.Context(), mars)
-			o.check(err)
-			status, _ := l.Status(o.t.Context(), leader)
-			before := sent
-			if i := slices.IndexFunc(status.GetLinks(), func(l *api.LinkStatus) bool { return l.To == "earth" }); i >= 0 {
-				sent = status.Links[i].SentBytes
-			}
-			return sent != before
-		})
-	}
-}
-
 // leaveLastDisk stops Mars, and wipes its other disks. It gives the data folder that is left.
 func (o *operator) leaveLastDisk(last string) string {
 	o.run("fault kill mars", 0, "")
@@ -75,12 +55,14 @@ func (o *operator) restoreLastDisk(last string) string {
 	return string(suggestedCompare.FindSubmatch(out)[1])
 }
 
+// Earth's reports take so long that those which first reach the restored Mars are from before Earth had the payment.
 func TestRestoreOfALastDiskWithinARoundTrip(t *testing.T) {
 	o := newRunbook(t)
 	o.run("fault delay mars 3m", 0, "")
+	o.run("fault delay earth>mars 6m", 0, "")
 	uncommitted, acknowledged := payments("uncommitted", 1), payments("acknowledged", 1)
 	deposed, id := o.replacePayment(uncommitted, acknowledged)
-	o.awaitSentFromMars()
+	labtest.Await(t, "earth to hold it", func() bool { return o.command("payment "+id+" --at earth").Run() == nil })
 	compare := o.restoreLastDisk(deposed)
 	o.mustGuard(acknowledged, []string{id})
 	o.awaitCalm(openings + 1)
