@@ -95,7 +95,7 @@ func TestDetailsAreTurnedAwayUntilADarkOutpostIsKnownToReadThem(t *testing.T) {
 	longtest.Slow(t)
 	w := foundedIn(t, 0)
 	w.AddDetails()
-	c := w.awaitNotUpgraded(ledger.Format7)
+	c := w.awaitNotUpgraded(ledger.NewestFormat)
 	w.Finish()
 	w.Require(c.Answers[0].Outcome == ledger.Accepted, "once all were upgraded it got %v", c.Answers)
 }
