@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/replica/vault"
@@ -144,17 +145,28 @@ func TestAStoreThatCantDecideRaisesTheAlarmAndStillGetsTheLog(t *testing.T) {
 	w.Finish()
 }
 
-// A copy has the marker of its original, so only its place tells the two apart.
-func TestACopyOfTheVaultInAnotherPlaceIsAnotherVault(t *testing.T) {
+// takeOverInACopy gives one building a copy of the vault, whose place its network files name so, and has it take over.
+func takeOverInACopy(t *testing.T, place string) error {
 	w, a, b := snapshotWorld(t)
 	copied := w.newStore(Near, vault.KindVault)
 	_, err := vfs.Clone(w.Vaults[Near].disk, copied.disk, vaultDir, vaultDir)
 	w.Must(err)
-	w.Net.Outposts[Near].Vault = "/copy"
+	w.Net.Outposts[Near].Vault = place
 	w.moveVault(copied, b...)
 	w.yieldTo(b[0])
 	w.Sim.Run(3 * time.Second)
 	each(a, func(m *Machine) { m.Isolate(true) })
-	err = w.takeOver(takeover.Order{}, b...)
-	w.Require(strings.Contains(fmt.Sprint(err), "the vault is being moved"), "a takeover in the copy gave %v", err)
+	return w.takeOver(takeover.Order{}, b...)
+}
+
+// A copy has the marker of its original, so only its place tells the two apart.
+func TestACopyOfTheVaultInAnotherPlaceIsAnotherVault(t *testing.T) {
+	if err := takeOverInACopy(t, "/copy"); !strings.Contains(fmt.Sprint(err), "the vault is being moved") {
+		t.Errorf("a takeover in the copy gave %v", err)
+	}
+}
+
+func TestKnownIssueACopyOfTheVaultUnderTheSameNameDecidesToo(t *testing.T) {
+	err := takeOverInACopy(t, "")
+	knowntest.ExpectFailure(t, err != nil, "a takeover in the copy gave %v", err)
 }
