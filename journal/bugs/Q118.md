@@ -4,7 +4,8 @@
 
 **Cause.** A closed account shows no daily limit, so `verify` skipped the limit of any account that was shown as closed. An outpost that showed an open account as closed passed.
 
-**Fix.** For an account that has had a limit, what its home shows must agree with the history on whether it is closed, unless a later entry closes it.
+**Fix.** An account that has had a limit may be shown as closed only if the history, or a later entry, closes it.
+A first version also failed a closed account that was shown as open. The simulator shows them so, in order to compare their limits, so that half went.
 `check.TestAnOutpostShowsTheNamesAndLimitsOfItsHistory` has the new cases, and the first fails without the fix. A closed account's limit is still not compared, since no call shows it.
 
 **Not changed: the digest.** A wrong high word of a total still shows a step later, and damage to a row that only moves touch is found by a read or the next snapshot.

@@ -69,7 +69,7 @@ func (s *Settings) Contradicted(id entry.Account, shown ShownAccount) (kinds []e
 	}
 	switch {
 	case a.limited == 0 || id.Home() != s.at:
-	case shown.Closed != s.closed[id]:
+	case shown.Closed && !s.closed[id]:
 		kinds = append(kinds, entry.Close)
 	case !shown.Closed && shown.PerDay != a.perDay:
 		kinds = append(kinds, entry.Limit)
@@ -86,7 +86,7 @@ func (c *Checker) SawAccount(s *Settings, id entry.Account, shown ShownAccount, 
 		case kind == entry.Rename:
 			c.Fail(RuleName, "%s gives %s the name %q, and %s gave it another", at, account, shown.Name, c.id(id.Home(), a.renamed))
 		case kind == entry.Close:
-			c.Fail(RuleClosed, "%s and its history differ on whether %s is closed, and so on whether its daily limit holds", at, account)
+			c.Fail(RuleClosed, "%s shows %s as closed, and so with no daily limit, but no entry closes it", at, account)
 		default:
 			c.Fail(RuleLimit, "%s doesn't give %s the daily limit that %s set", at, account, c.id(id.Home(), a.limited))
 		}
