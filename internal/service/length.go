@@ -11,7 +11,11 @@ import (
 // gRPC and gRPC-Web give each message a length of its own.
 func withLength(unary http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		unary.ServeHTTP(measuredAnswer{w}, r)
+		// HTTP/1 has gRPC's trailers only in a chunked answer, for which Connect must be able to flush.
+		if kind, _, _ := strings.Cut(r.Header.Get("Content-Type"), "+"); r.ProtoMajor > 1 || kind != "application/grpc" {
+			w = measuredAnswer{w}
+		}
+		unary.ServeHTTP(w, r)
 	})
 }
 

@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
@@ -37,5 +40,19 @@ func TestALongAnswerOverHTTP10StatesItsLength(t *testing.T) {
 		if size := len(rig.Must(io.ReadAll(answer.Body))(t)); size <= frontBuffer || answer.ContentLength != int64(size) {
 			t.Errorf("as %s: %s with %d bytes, and a stated length of %d", kind, answer.Status, size, answer.ContentLength)
 		}
+	}
+}
+
+func TestAPaymentByGRPCOverHTTP1GetsItsStatus(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
+	onlyHTTP1 := new(http.Transport)
+	defer onlyHTTP1.CloseIdleConnections()
+	c := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: onlyHTTP1}, "http://"+n.Address(0, 0), connecthttp.WithGRPC()))
+	rig.Must(n.Client(0, 0, client.Config{}).GetBalance(rig.Context(t), &api.GetBalanceRequest{Account: "earth-1:1"}))(t) // it has a leader
+	ctx := bearing(rig.Context(t), n.Mint(token.Claims{Role: token.Operator}))
+	result, err := apiconnect.NewLedgerClient(c).Pay(ctx, &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 1})
+	if result.GetOutcome() != api.OutcomeAccepted {
+		t.Errorf("got %v, %v", result, err)
 	}
 }

@@ -45,6 +45,9 @@ func (s *peers) newRelay(to rpc.Endpoint, config *tls.Config) http.Handler {
 			r.SetURL(target)
 			r.Out.Header.Set(rpc.HeaderForwarded, "1")
 			r.Out.Header.Del("Origin") // this replica has answered for it already
+			// The proxy keeps an offer to upgrade, which HTTP/2 refuses.
+			r.Out.Header.Del("Connection")
+			r.Out.Header.Del("Upgrade")
 		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			_ = errorWriter.Write(w, r, rpc.Problemf(api.ReasonNoMajority, "this replica is short of disk space, and can't reach the leader: %v", err).Wire())

@@ -79,12 +79,15 @@ func TestAFollowerWithAFullDiskTakesCallsThatLookSomethingUp(t *testing.T) {
 		apiconnect.LedgerCancelPaymentProcedure: `{"key":"unsent","payer":"earth-1:1"}`,
 		apiconnect.LedgerListTokensProcedure:    `{}`,
 		apiconnect.LedgerGetRosterProcedure:     `{}`,
+		apiconnect.LedgerGetBalanceProcedure:    `{"account":"earth-1:1"}`,
 	}
 	follower := (nodes[0].Leader() + 1) % network.Slot(len(nodes))
 	nodes[follower].full.Store(true)
 	for procedure, body := range calls {
 		r := rig.Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.Address(0, follower)+procedure, strings.NewReader(body)))(t)
 		r.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {"application/json"}}
+		r.Header.Set("Connection", "Upgrade") // as `curl --http2` does
+		r.Header.Set("Upgrade", "h2c")
 		response, err := http.DefaultClient.Do(r)
 		if err != nil {
 			t.Fatal(err)
