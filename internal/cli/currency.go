@@ -18,6 +18,16 @@ func (c *currencyCode) UnmarshalText(text []byte) error {
 	return err
 }
 
+// currencyLabel is a flag that only labels amounts, so any code will do.
+type currencyLabel currencyCode
+
+func (c *currencyLabel) UnmarshalText(text []byte) error {
+	if *c = currencyLabel(strings.ToUpper(string(text))); !network.IsCurrencyCode(string(*c)) {
+		return fmt.Errorf("%.20q is not a code of three letters, such as EUR", text)
+	}
+	return nil
+}
+
 // expect fails if the flag is given, and the network's currency is another or has no code.
 func (c currencyCode) expect(n *network.Network) error {
 	if c != "" && network.Currency(c) != n.Currency {

@@ -32,17 +32,17 @@ type statementCommand struct {
 	Day         *uint64 `placeholder:"N" help:"In place of a period, take what this day's close has booked. See 'meridian day'."`
 	periodFlags
 	byFlag
-	Follow      bool         `help:"Print entries as they arrive, and again as they become final, through failovers."`
-	CursorFile  *string      `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
-	LateDetails bool         `help:"With --follow, give a credit again in the state late_details once its pending details have come. The table always does."`
-	Expiries    bool         `help:"With --follow, give a request to pay again in the state expired once its time has passed with no answer. The table always does, at the account's home."`
-	Format      string       `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
-	Currency    currencyCode `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
-	Limit       *uint32      `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
-	All         bool         `help:"Print every page."`
-	Page        string       `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
-	At          string       `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
-	Unreleased  bool         `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
+	Follow      bool          `help:"Print entries as they arrive, and again as they become final, through failovers."`
+	CursorFile  *string       `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
+	LateDetails bool          `help:"With --follow, give a credit again in the state late_details once its pending details have come. The table always does."`
+	Expiries    bool          `help:"With --follow, give a request to pay again in the state expired once its time has passed with no answer. The table always does, at the account's home."`
+	Format      string        `enum:",text,csv,jsonl,camt053" default:"" placeholder:"text|csv|jsonl|camt053" help:"csv is safe to open in a spreadsheet. jsonl is lossless. camt053 is ISO 20022."`
+	Currency    currencyLabel `placeholder:"CODE" help:"The code for camt053. It must be the network's currency, if that has been named."`
+	Limit       *uint32       `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
+	All         bool          `help:"Print every page."`
+	Page        string        `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
+	At          string        `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
+	Unreleased  bool          `help:"In JSON and CSV, also list dated payments to the account that wait for their release. The table always has them."`
 	timeoutFlag
 }
 

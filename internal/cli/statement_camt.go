@@ -30,7 +30,7 @@ func (c *statementCommand) checkCamt() error {
 // printCamt prints the statements of one account or all as one document.
 func (c *statementCommand) printCamt(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter, summary *statementSummary) error {
 	if n := out.encoder.Network; n.Currency != "" { // a statement moves no money, so without a code the flag may label it
-		if err := c.Currency.expect(n); err != nil {
+		if err := currencyCode(c.Currency).expect(n); err != nil {
 			return err
 		}
 	}
