@@ -60,7 +60,7 @@ func (env *Env) heldOutposts() (names []string, _ error) {
 		return nil, err
 	}
 	for _, home := range l.Admin.Held() {
-		if int(home) < l.Network.Founders() || l.Admin.Furnished(home) { // an `outpost add` that was cut off has left no token
+		if int(home) < l.Network.Founders() || l.Admin.HasToken(home) { // an `outpost add` that was cut off has left no token
 			names = append(names, l.Network.Name(home))
 		}
 	}

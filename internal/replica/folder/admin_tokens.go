@@ -90,6 +90,9 @@ func (a *Admin) currentToken(home entry.Outpost) (*token.Claims, error) {
 // RenewTokens renews every outpost's operator token.
 func (a *Admin) RenewTokens() error {
 	for _, home := range a.Held() {
+		if err := a.noteIfUnfurnished(home); err != nil {
+			return err
+		}
 		if err := a.RenewToken(home); err != nil {
 			return err
 		}

@@ -36,8 +36,27 @@ func (a *Admin) SiteIn(n *network.Network, home entry.Outpost) roster.Site {
 
 // Furnished reports whether Furnish has been completed for a newcomer.
 func (a *Admin) Furnished(home entry.Outpost) bool {
+	_, err := os.Stat(a.unfurnishedPath(home))
+	return a.HasToken(home) && err != nil
+}
+
+// HasToken reports whether the folder has an operator's token for an outpost.
+func (a *Admin) HasToken(home entry.Outpost) bool {
 	_, err := os.Stat(a.TokenPath(home))
 	return err == nil
+}
+
+// unfurnishedPath names the note that a newcomer's token came from a renewal, and not from Furnish.
+func (a *Admin) unfurnishedPath(home entry.Outpost) string {
+	return filepath.Join(a.Dir, a.Network.Name(home)+".unfurnished.toml")
+}
+
+// noteIfUnfurnished comes before a renewal, which can't tell an add that was cut off from a token that was deleted.
+func (a *Admin) noteIfUnfurnished(home entry.Outpost) error {
+	if int(home) < a.Network.Founders() || a.HasToken(home) {
+		return nil
+	}
+	return WriteTOML(a.unfurnishedPath(home), struct{}{})
 }
 
 // Furnish writes the folders and the first data of a newcomer that has never run.
@@ -57,7 +76,13 @@ func (a *Admin) Furnish(home entry.Outpost) error {
 			return err
 		}
 	}
-	return a.RenewToken(home) // this comes last, because Furnished looks for it
+	if err := a.RenewToken(home); err != nil { // this comes last, because Furnished looks for it
+		return err
+	}
+	if err := os.RemoveAll(a.unfurnishedPath(home)); err != nil {
+		return err
+	}
+	return syncDir(a.Dir)
 }
 
 // WriteOutpost writes or rewrites the folders of an outpost's replicas and receiver. Data is kept.
