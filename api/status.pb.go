@@ -802,6 +802,8 @@ type ReplicaStatus struct {
 	// The bytes of its last snapshot's files that belong on its disk, and of those that have left for the vault and the archive.
 	KeptBytes     int64 `protobuf:"varint,60,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	ArchivedBytes int64 `protobuf:"varint,61,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"`
+	// It is new at each start of the replica's process. Only the replica that answers gives it.
+	RunId         string `protobuf:"bytes,62,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *ReplicaStatus) GetArchivedBytes() int64 {
 		return x.ArchivedBytes
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
 }
 
 type OutpostStatus struct {
@@ -1988,7 +1997,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xc3\b\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xda\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -2022,7 +2031,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\rholds_history\x18  \x01(\bR\fholdsHistory\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18< \x01(\x03R\tkeptBytes\x12%\n" +
-	"\x0earchived_bytes\x18= \x01(\x03R\rarchivedBytes\x1aS\n" +
+	"\x0earchived_bytes\x18= \x01(\x03R\rarchivedBytes\x12\x15\n" +
+	"\x06run_id\x18> \x01(\tR\x05runId\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +

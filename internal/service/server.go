@@ -16,6 +16,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
@@ -219,7 +220,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		&tokenCalls{local: here, verifier: s.verifier, reading: s.reading, writing: s.writing, wording: words, auditLog: s.audits},
 		&controls{here, s.reading, s.writing, s.audits, r, config.Reread},
 		&dayCalls{here, s.reading, s.writing, words},
-		&statusCalls{here, s.peers, s.shares},
+		&statusCalls{here, s.peers, s.shares, rand.Text()},
 		&receiptCalls{here, s.reading},
 		&approvals{here, s.verifier, s.reading, s.writing},
 		&trailCalls{here, s.reading, s.peers, r},

@@ -15,6 +15,7 @@ type statusCalls struct {
 	*local
 	peers  *peers
 	shares *admission.Shares
+	runID  string
 }
 
 func (s *statusCalls) Locate(context.Context, *api.LocateRequest) (*api.Location, error) {
@@ -44,7 +45,7 @@ func (s *statusCalls) location(term uint64) *api.Location {
 
 func (s *statusCalls) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.Status, error) {
 	status := s.node.Status()
-	status.Location = s.location(status.Replica.Term)
+	status.Location, status.Replica.RunId = s.location(status.Replica.Term), s.runID
 	if summary := s.node.Summary(); summary != nil {
 		status.IncomingDetails = s.incomingDetails(summary)
 	}

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/status"
 	"meridian.example/meridian/internal/service/rpc"
 	"meridian.example/meridian/internal/upkeep/admin"
 	"meridian.example/meridian/internal/upkeep/operator"
@@ -51,6 +52,9 @@ func (c Restart) Run(ctx context.Context, person operator.Person, l *lab.Lab, ho
 			}
 		}
 	}
+	if len(all) < leastToSpare {
+		person.Notef("%s has no replica to spare, so its payments stop during each restart.", l.Network.Name(home))
+	}
 	result := new(Restarted)
 	for todo := slices.Clone(all); len(todo) > 0; {
 		answers, err := c.awaitSpare(ctx, all, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })
@@ -75,8 +79,9 @@ func (c Restart) limit(ctx context.Context) (context.Context, context.CancelFunc
 	return context.WithTimeout(ctx, c.Timeout)
 }
 
-// awaitSpare returns the replicas' statuses, by slot, once the outpost can do without any one of them: each votes,
-// has room, runs no risk, and has applied what was committed a moment before. One that is behind gets --timeout to catch up.
+// awaitSpare returns the replicas' statuses, by slot, once any one of them can be restarted: each votes, has room, runs no risk,
+// and has applied what was committed a moment before. An outpost that would lose its majority also needs its vault.
+// A replica that is behind gets --timeout to catch up.
 func (c Restart) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab.Replica) *api.Status) (map[network.Slot]*api.Status, error) {
 	waiting, cancel := c.limit(ctx)
 	defer cancel()
@@ -91,6 +96,10 @@ func (c Restart) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab
 				return nil, fmt.Errorf("%s is not voting", r.Name)
 			case len(all) > 1 && s.DiskFreeBytes < replica.DefaultLowDisk:
 				return nil, fmt.Errorf("%s is short of disk space", r.Name)
+			case len(all) < leastToSpare && hasVaultAlarm(answers[r.Slot], r.Home):
+				if unready = "the alarm `vault` is up, and an outpost this small may serve again only once its vault answers"; time.Since(began) > riskLasts {
+					return nil, errors.New(unready)
+				}
 			case s.RestartRisk != "" && time.Since(began) > riskLasts:
 				return nil, fmt.Errorf("%s is sick (%s)", r.Name, s.RestartRisk)
 			case s.RestartRisk != "":
@@ -112,6 +121,14 @@ func (c Restart) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab
 	}
 }
 
+// leastToSpare is the smallest outpost that has a majority without one of its replicas.
+const leastToSpare = 3
+
+func hasVaultAlarm(s *api.Status, home entry.Outpost) bool {
+	return int(home) < len(s.Outposts) &&
+		slices.ContainsFunc(s.Outposts[home].Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(status.AlarmVault) })
+}
+
 // riskLasts is how long a risk has to pass, as one does while a replica that has just started connects to its peers.
 const riskLasts = 10 * time.Second
 
@@ -125,7 +142,7 @@ func (c Restart) cycle(ctx context.Context, l *lab.Lab, r lab.Replica, before *a
 	if err := c.restart(ctx, l, r); err != nil {
 		return fmt.Errorf("restart %s: %w", r.Name, cmp.Or(ctx.Err(), err))
 	}
-	return awaitReturn(ctx, l, r, before)
+	return awaitReturn(ctx, r, before, func(r lab.Replica) *api.Status { return probe.Status(ctx, l, r) })
 }
 
 func (c Restart) restart(ctx context.Context, l *lab.Lab, r lab.Replica) error {
@@ -147,14 +164,12 @@ func (c Restart) restart(ctx context.Context, l *lab.Lab, r lab.Replica) error {
 	return nil
 }
 
-// awaitReturn waits for a new process that votes, and that has applied more than the old one had
-// committed. In a container every process has the same pid, so a replica that was seen to be down also
-// counts as new.
-func awaitReturn(ctx context.Context, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
-	for restarted := false; ; {
-		s := probe.Status(ctx, l, r)
-		restarted = restarted || !probe.Votes(s) || s.Replica.Pid != before.Pid
-		if restarted && probe.Votes(s) && s.Replica.Applied > before.Commit {
+// awaitReturn waits for a new process that votes, and that has applied more than the old one had committed.
+// In a container every process has the same pid, and the previous release gives no run id.
+func awaitReturn(ctx context.Context, r lab.Replica, before *api.ReplicaStatus, ask func(lab.Replica) *api.Status) error {
+	for {
+		s := ask(r)
+		if now := s.GetReplica(); probe.Votes(s) && (now.RunId != before.RunId || now.Pid != before.Pid) && now.Applied > before.Commit {
 			return nil
 		}
 		if !rpc.Pause(ctx, probe.Poll) {

@@ -54,3 +54,48 @@ func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutpostThatCanSpareNoReplicaIsNotRestartedWithoutItsVault(t *testing.T) {
+	for count, refused := range map[int]bool{1: true, 2: true, 3: false} {
+		replicas := make([]lab.Replica, count)
+		for slot := range network.Slotted(replicas) {
+			replicas[slot].Slot = slot
+		}
+		synctest.Test(t, func(t *testing.T) {
+			_, err := (Restart{}).awaitSpare(t.Context(), replicas, func(lab.Replica) *api.Status {
+				return &api.Status{
+					HasMajority: true, Replica: &api.ReplicaStatus{Role: "follower", DiskFreeBytes: 1 << 40},
+					Outposts: []*api.OutpostStatus{{Alarms: []*api.OutpostStatus_Alarm{{Kind: "vault"}}}},
+				}
+			})
+			if (err != nil) != refused {
+				t.Errorf("with %d replicas: got %v", count, err)
+			}
+		})
+	}
+}
+
+func TestAReplicaHasReturnedOnlyOnceANewProcessVotes(t *testing.T) {
+	const restartedAfter = time.Minute
+	for name, c := range map[string]struct{ before, after *api.ReplicaStatus }{
+		"in a container":         {&api.ReplicaStatus{Pid: 1, RunId: "a"}, &api.ReplicaStatus{Pid: 1, RunId: "b"}},
+		"upgraded there":         {&api.ReplicaStatus{Pid: 1}, &api.ReplicaStatus{Pid: 1, RunId: "b"}},
+		"an older release's pid": {&api.ReplicaStatus{Pid: 70}, &api.ReplicaStatus{Pid: 71}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			err := awaitReturn(t.Context(), lab.Replica{}, c.before, func(lab.Replica) *api.Status {
+				process := c.before
+				if since := time.Since(start); since >= restartedAfter {
+					process = c.after
+				} else if since < 4*time.Second { // the old process is paused
+					return nil
+				}
+				return &api.Status{HasMajority: true, Replica: &api.ReplicaStatus{Role: "follower", Applied: 1, Pid: process.Pid, RunId: process.RunId}}
+			})
+			if err != nil || time.Since(start) < restartedAfter {
+				t.Errorf("%s: got %v after %v", name, err, time.Since(start))
+			}
+		})
+	}
+}

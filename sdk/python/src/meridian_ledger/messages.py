@@ -1775,6 +1775,8 @@ class ReplicaStatus:
     kept_bytes: int = 0
     """The bytes of its last snapshot's files that belong on its disk, and of those that have left for the vault and the archive."""
     archived_bytes: int = 0
+    run_id: str = ""
+    """It is new at each start of the replica's process. Only the replica that answers gives it."""
 
 
 @dataclass(kw_only=True, slots=True)
