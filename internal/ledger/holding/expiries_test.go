@@ -90,6 +90,32 @@ func TestBothSidesFeedsShowThatARequestHasExpired(t *testing.T) {
 	}
 }
 
+// A lead puts a request after entries that were accepted when it had already expired.
+func TestAFeedFromAPlaceInTheOrderGivesTheExpiriesOfItsRequests(t *testing.T) {
+	all := NewFoundedOutposts(t)
+	earth, mars := all[Earth], all[Mars]
+	pass := func(d time.Duration) {
+		for _, o := range all {
+			o.Tick(d)
+		}
+		Converge(all)
+	}
+	mars.Request(ask(shop, landlord, time.Minute)) // it has expired long before the feeds start
+	pass(time.Hour)
+	Must(t, mars.Control(ledger.Control{Lead: new(30 * time.Minute)}))
+	id := mars.Request(ask(shop, landlord, time.Minute)).ID(Mars)
+	pass(10 * time.Minute)
+	paid := earth.Pay(landlord, Account(Earth, 2), 1)
+	pass(time.Minute)
+	row := earth.Row(Earth, paid.Number)
+	Want(t, "only the payment is final", row.Position != 0 && earth.Row(Mars, id.Number).Position == 0, true)
+	fromPosition := followExpiries(earth, landlord, false, ledger.Bound{Position: row.Position + 1})
+	fromStamp := followExpiries(earth, landlord, false, ledger.Bound{Stamp: row.Stamp + 1})
+	pass(time.Hour)
+	fromPosition.want("from a position", id)
+	fromStamp.want("from a stamp", id)
+}
+
 func TestARequestWhoseAnswerIsLostExpiresInTheFeed(t *testing.T) {
 	mars := NewFoundedOutposts(t)[Mars]
 	sender := followExpiries(mars, shop, false, ledger.Bound{})

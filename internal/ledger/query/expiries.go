@@ -38,36 +38,54 @@ const expiriesCursor = 'x'
 
 // ExpiriesSince has a new feed's cursor begin its expiries at the feed's start, or with those that are not yet certain. Any other cursor gets them all.
 func (qs *Queries) ExpiriesSince(since Bound, cursor []byte) ([]byte, error) {
+	certain, err := qs.expiriesCertain() // before the moment, which then has every entry that this vouches for
 	at := qs.current()
-	if at.format < formats.V7 { // there are no requests yet, and an older replica would refuse the cursor
-		return cursor, nil
+	if err != nil || at.format < formats.V7 { // there are no requests yet, and an older replica would refuse the cursor
+		return cursor, err
 	}
-	places := expiryPlaces{start: holding.BeforeExpiry(entry.Time(max(since.time(), 0)))}
+	start, byOutpost := entry.Time(max(since.time(), 0)), []entry.Time(nil)
 	if since == (Bound{}) {
-		certain, err := qs.expiriesCertain()
-		if err != nil {
+		start, byOutpost = at.reading, certain
+	} else if since.Accepted == 0 {
+		if start, byOutpost, err = qs.expiriesInOrder(at, since, certain); err != nil {
 			return nil, err
 		}
-		places.start = holding.BeforeExpiry(at.reading)
-		for _, before := range certain {
-			if places.done = append(places.done, holding.BeforeExpiry(before)); before != 0 {
-				places.start.At = min(places.start.At, holding.BeforeExpiry(before).At)
-			}
-		}
-	} else if since.Position != 0 {
-		first, err := qs.feedStart(at, since)
-		if err != nil {
-			return nil, err
-		}
-		for s, n := range first.seen {
-			e, _, err := at.view.Get(entry.Outpost(s), n)
-			if err != nil {
-				return nil, err
-			}
-			places.start.At = max(places.start.At, holding.BeforeExpiry(e.AcceptedAt).At)
+	}
+	places := expiryPlaces{start: holding.BeforeExpiry(start)}
+	for _, from := range byOutpost {
+		if places.done = append(places.done, holding.BeforeExpiry(from)); from != 0 {
+			places.start.At = min(places.start.At, holding.BeforeExpiry(from).At)
 		}
 	}
 	return places.before(cursor), nil
+}
+
+// expiriesInOrder gives the time of a position or a stamp, and where each outpost's expiries begin for a feed from there.
+// That is earlier if the feed may have a request that was accepted earlier, and stamped ahead.
+func (qs *Queries) expiriesInOrder(at moment, since Bound, certain []entry.Time) (start entry.Time, byOutpost []entry.Time, _ error) {
+	first, err := qs.feedStart(at, since)
+	if err != nil {
+		return 0, nil, err
+	}
+	start = entry.Time(max(since.time(), 0))
+	earliest := entry.Fit(slices.Clone(certain), len(first.seen))
+	for s, n := range first.seen {
+		last, _, badLast := at.view.Get(entry.Outpost(s), n)
+		next, held, badNext := at.view.Get(entry.Outpost(s), n+1)
+		if err := cmp.Or(badLast, badNext); err != nil {
+			return 0, nil, err
+		}
+		if since.Position != 0 {
+			start = max(start, last.AcceptedAt)
+		}
+		if held {
+			earliest[s] = next.AcceptedAt
+		}
+	}
+	for _, from := range earliest {
+		byOutpost = append(byOutpost, min(start, from, earliest[qs.Home]))
+	}
+	return start, byOutpost, nil
 }
 
 // expiriesCertain gives for each outpost the time before which an unanswered request between there and here has expired for good.
