@@ -94,7 +94,18 @@ func (s *channel) everyAddress() []network.Destination {
 	if s.farReceiver() == "" {
 		return s.everyReplica
 	}
-	return append(slices.Clone(s.everyReplica), s.toReceiver())
+	return slices.Concat(s.everyReplica, []network.Destination{s.toReceiver()}, s.otherReceivers())
+}
+
+// otherReceivers are those of the other buildings. They may be all that is still true of an old network file.
+func (s *channel) otherReceivers() (others []network.Destination) {
+	far := s.outpost(s.link.To)
+	for _, r := range far.Receivers {
+		if slots := far.In(r.Building); slots != 0 && r.Address != s.farReceiver() {
+			others = append(others, network.ToReceiverOf(slots.Last()))
+		}
+	}
+	return others
 }
 
 // takeAim points the link at wherever the far end's newest report says that it can be reached, unless
@@ -177,18 +188,22 @@ func (s *channel) judgeAddress(inTouch bool, now time.Duration) {
 	}
 }
 
-// destinations is the first address that has not been given up, of the far end's receiver, its leader, and its
-// other replicas. Each copies to the rest. Out of touch, any replica may be the leader and any may be dead,
+// destinations is the first address that has not been given up, of the far end's receiver, its leader, its
+// other replicas and its other receivers. Each copies to the rest. Out of touch, any replica may be the leader and any may be dead,
 // so each gets a copy, and they share the link's rate.
 func (s *channel) destinations(inTouch bool) []network.Destination {
 	leader, replicas := slices.Index(s.everyReplica, network.Destination(s.entrance.Leader)), len(s.everyReplica)
-	afterLeader := s.givenUp
+	others := s.otherReceivers()
+	round := replicas + len(others)
+	afterLeader := s.givenUp % max(round, 1)
 	if s.first.receiver != "" {
-		afterLeader = s.givenUp%(replicas+1) - 1
+		afterLeader = s.givenUp%(round+1) - 1
 	}
 	switch {
 	case s.link.Via != "" || afterLeader < 0:
 		return []network.Destination{s.toReceiver()}
+	case afterLeader >= replicas && len(others) > 0:
+		return others[afterLeader-replicas:][:1]
 	case inTouch && leader >= 0:
 		return s.everyReplica[(leader+afterLeader)%replicas:][:1]
 	default:

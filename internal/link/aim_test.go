@@ -121,6 +121,25 @@ func TestASenderFollowsTheLeaderToAnotherBuildingsReceiver(t *testing.T) {
 	w.until(30*time.Second, w.caughtUp())
 }
 
+// So it is once every replica has been renewed, unknown to the sender's file, and the first building's receiver dies.
+func TestASenderFindsTheOnlyReceiverThatWorks(t *testing.T) {
+	t.Parallel()
+	const delay = time.Second
+	w := production(t, 2, delay, false, nil)
+	far, site := w.outposts[earth2], &w.net.Outposts[earth2]
+	for slot, building := range []string{"a", "b", "c"} {
+		site.Replicas[slot].Building, site.Receivers = building, append(site.Receivers, network.Receiver{Building: building, Address: building})
+	}
+	w.rate = 0
+	w.run(10 * delay)
+	far.blocked = []network.Destination{0, 1, 2, network.ToReceiver, network.ToReceiverOf(0), network.ToReceiverOf(1)}
+	w.grow(earth1, 1000)
+	w.until(2*time.Minute, w.caughtUp())
+	w.until(20*time.Minute, func() bool {
+		return slices.Equal(*w.outposts[earth1].leader.out[0].paced.To.Load(), []network.Destination{network.ToReceiverOf(2)})
+	})
+}
+
 // On a long link, whatever is lost in flight costs a round trip.
 func TestAReceiverLosesNothingInFlightWhenAReplicaDies(t *testing.T) {
 	longtest.Only(t)

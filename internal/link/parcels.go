@@ -171,21 +171,25 @@ func (l *Links) floodParcel(p parcel.Parcel, now time.Duration) {
 // is always that, so that no more outposts carry details than must.
 func (l *Links) nextHop(to entry.Outpost, now time.Duration) *sender {
 	r := l.routes
-	// A dark link costs more for as long as it has been dark. So a path whose links take turns beats a shorter one that is dead.
-	cost := func(i int) time.Duration {
-		switch b := r.beliefs[i]; {
-		case b.lit:
-			return r.linkCost(i)
-		case b.gap:
-			return r.linkCost(i) + min(max(now-l.schedule.began(r.links[i].ID(), now), 0), darkCost/2)
-		default:
-			return r.linkCost(i) + min(max(now-b.since, 0), darkCost/2)
+	// While no path is lit, a dark link costs the time for which it has been dark. So a path whose links take turns
+	// beats one that is dead, however many of them are between passes.
+	waiting := func(i int) time.Duration {
+		var dark time.Duration
+		if b := r.beliefs[i]; !b.lit && b.gap {
+			dark = now - l.schedule.began(r.links[i].ID(), now)
+		} else if !b.lit {
+			dark = now - b.since
 		}
+		return r.delays[i] + 1 + min(max(dark, 0), darkCost)
 	}
 	if r.hops == nil {
-		rest := r.shortest(len(l.in), cost)
+		restWaiting := r.shortest(len(l.in), waiting)
 		r.hops = make([]*sender, len(l.in))
 		for o := range r.hops {
+			cost, rest := waiting, restWaiting
+			if r.cost[l.Home][o] < darkCost {
+				cost, rest = r.linkCost, r.cost
+			}
 			least := unreachable
 			for _, s := range l.out {
 				total := cost(s.index) + rest[s.link.To][o]
