@@ -1,6 +1,6 @@
-// Package knowntest ties tests to the manual's lists of open bugs and of limits. The README has the bugs that lose data or give
-// a wrong answer, docs/performance.md the slow cases, and docs/known-issues.md the rest. docs/promises.md has the limits of
-// physics and of the fault model, and docs/formats/old-data.md those of old data.
+// Package knowntest ties tests to the manual's lists of open bugs and of limits. The README has the losses, wrong answers,
+// security holes and hangs, docs/performance.md the slow catch-ups, and docs/known-issues.md the rest, which cost only time or memory.
+// docs/promises.md has the limits of physics and of the fault model, and docs/formats/old-data.md those of old data.
 package knowntest
 
 import "testing"
