@@ -7,7 +7,7 @@ A model that tested an operator's life found this, and another model fixed it. O
 **Fix.** `ownAnswers` lists what S3 gives to each kind of request, and fails the rest: a listing's root element, an ETag and no body after a put, an ETag and no HTML with an object.
 That also covers the cold start's check, and `Probe` and `Put`, which had called a write stored on a page. `copies.Set` remembers the most that each lineage has shown, and refuses a later reading that shows less. It lists the lineages twice.
 
-**A wrong guess.** An ETag alone seemed to tell an object from a page. A web server tags a page that it reads from a file.
+**Wrong guesses.** An ETag alone seemed to tell an object from a page. A web server tags a page that it reads from a file. And SeaweedFS gives a bucket's region under another root element than S3 does, which only the long tests on that server showed.
 
 **Tests.** `vault.TestAProxysPageIsNoAnswer`, and `sim.TestOneEmptyListingCostsARestoreNothing`, which empties each listing in turn.
 

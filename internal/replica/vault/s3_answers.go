@@ -45,7 +45,7 @@ func isOwn(request *http.Request, response *http.Response, start []byte) bool {
 	case query.Has("list-type"):
 		return rootOf(start) == "ListBucketResult"
 	case query.Has("location"):
-		return rootOf(start) == "LocationConstraint"
+		return rootOf(start) == "LocationConstraint" || rootOf(start) == "CreateBucketConfiguration" // the second is SeaweedFS's
 	case request.Method == http.MethodPut:
 		return tagged && empty
 	case request.Method == http.MethodDelete:
