@@ -11,5 +11,6 @@ Later snapshots, restores, backups and the archive's check inherit the list. [Th
 
 **Cost.** It needs format 8. Until every replica runs this release, the word waits in the vault.
 
-**What is left.** A replica still counts the lost bytes as lacking, and asks for them twice a second. `backup compare` fails on a copy that has such a file.
+**What is left.** A replica still counts the lost bytes as lacking, and asks for them twice a second. `backup compare` fails on a copy that has such a file (`sim.TestKnownIssueACopyThatLacksPartOfAnOldFileCantBeReplayed`).
+While no replica has every file, each keeps the old files that it would otherwise delete, such as merged tables of keys.
 A restore that lays out every file writes zeros for what is lost, so a bounded disk needs room for those.

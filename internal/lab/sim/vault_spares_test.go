@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/copies"
@@ -253,4 +255,17 @@ func TestASilentArchiveFailsNoReadThatTheVaultCanServe(t *testing.T) {
 	w.awaitServing(Far)
 	c := w.attempt(one(w.oldRow(0)))
 	w.Require(c.lastErr == nil && c.Answers[0].Replayed, "an old retry got %+v, %v", c.Answers, c.lastErr)
+}
+
+// `backup compare` replays a copy in this way.
+func TestKnownIssueACopyThatLacksPartOfAnOldFileCantBeReplayed(t *testing.T) {
+	longtest.Slow(t)
+	w := settledInVault(t)
+	w.spoilStart(w.Leader(Far), w.Leader(Far).coldFiles("keys/")[0])
+	fs := vfs.NewMem()
+	_, err := vault.Reader{Vault: w.OpenVault(Far), Spares: new(vault.Spares), MayLack: true}.Lay(t.Context(), w.farShipping().Lineage.ID, fs, backupDir)
+	w.Must(err)
+	err = raftgroup.Replay(fs, backupDir, "/scratch", func(string, *raftgroup.Snapshot) error { return nil }, func(uint64, []byte) error { return nil })
+	w.Require(err == nil || errors.Is(err, disk.ErrCold), "the replay gave %v", err)
+	knowntest.ExpectFailure(t, err == nil, "the replay gave %v", err)
 }
