@@ -6,4 +6,4 @@
 
 **Fix.** It takes any three letters. Once the network has a code, the label must still be that.
 
-**Test.** The script `iso20022.txtar`. **Cost.** None.
+**Test.** The script `iso20022.txtar`. The tester's script holds in a copy that accepts format 8 as the end of the upgrade. **Cost.** None.
