@@ -39,6 +39,15 @@ func (p *Payment) readDetails(uetr, id, remittance string) (err error) {
 	var badID, badText error
 	d.EndToEndID, badID = p.readText(id)
 	d.Remittance, badText = p.readText(remittance)
+	if bareID, bareText := unmarked(id), unmarked(remittance); bareID != id || bareText != remittance {
+		p.Marked = new(d)
+		if bareID != id {
+			d.EndToEndID = bareID
+		}
+		if bareText != remittance {
+			d.Remittance = bareText
+		}
+	}
 	p.Details = d.OrNil()
 	return cmp.Or(badID, badText, p.Details.Check())
 }
@@ -80,11 +89,16 @@ func (c *cutDetails) report(problems *Problems) {
 	}
 }
 
-// readText undoes MemoCell, in the rows that may have been written with it. It drops the apostrophe that marks a long number as text.
-func (p *Payment) readText(cell string) (string, error) {
+// unmarked drops the apostrophe that marks a long number as text.
+func unmarked(cell string) string {
 	if number, marked := strings.CutPrefix(cell, "'"); marked && lostDigits(number) != "" {
-		return number, nil
+		return number
 	}
+	return cell
+}
+
+// readText undoes MemoCell, in the rows that may have been written with it.
+func (p *Payment) readText(cell string) (string, error) {
 	if p.OriginalKey != "" {
 		return originalMemo(cell)
 	}

@@ -21,6 +21,8 @@ type Payment struct {
 	Amount              entry.Amount
 	Memo, PayeeName     string
 	Details             *entry.Details // nil for none
+	// Marked has the details as they were written, if a number in them has lost the apostrophe that marked it as text.
+	Marked *entry.Details
 	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
 	OriginalKey string
 	// KeyMaker says whether a run made that key, for the attempt OriginalAttempt at one of its rows.

@@ -40,6 +40,8 @@ type desk struct {
 	stuck    error  // of the last run
 	// moreColumns ends the heading.
 	moreColumns string
+	// edit changes each row once it has been read.
+	edit func(*sheet.Payment)
 }
 
 // newDesk also lets its test run beside others, since most of the time is spent waiting.
@@ -86,6 +88,11 @@ func (d *desk) pay(name string, lines ...string) string {
 	d.t.Helper()
 	text := strings.NewReplacer("a:", d.net.Name(0)+":", "b:", d.net.Name(1)+":").Replace("reference,from,to,amount,memo" + d.moreColumns + "\n" + strings.Join(lines, "\n") + "\n")
 	payments, _, err := sheet.Payments(strings.NewReader(text), d.net, sheet.Options{})
+	for i := range payments {
+		if d.edit != nil {
+			d.edit(&payments[i])
+		}
+	}
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{

@@ -147,13 +147,19 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 			sent[i] = new(*row)
 			sent[i].attempt -= min(row.cancelled, back)
 		}
-		batch := (&sender{Run: r, atomic: true}).request(sent)
-		earlier, err := r.ask(ctx, rows[:1], 1, func(_ int, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
+		keys := []string{(&sender{Run: r, atomic: true}).request(sent).Key}
+		if slices.ContainsFunc(rows, func(row *Row) bool { return row.Marked != nil }) { // the previous release sent the apostrophes
+			for _, row := range sent {
+				row.Details = cmp.Or(row.Marked, row.Details)
+			}
+			keys = append(keys, (&sender{Run: r, atomic: true}).request(sent).Key)
+		}
+		earlier, err := r.ask(ctx, slices.Repeat(rows[:1], len(keys)), len(keys), func(i int, key *api.LookUpKeysRequest_Key) { key.Key = keys[i] })
 		if err != nil {
 			return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
 		}
-		if isRefused(earlier[0]) {
-			message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", refusalReason(earlier[0]))
+		if i := slices.IndexFunc(earlier, isRefused); i >= 0 {
+			message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", refusalReason(earlier[i]))
 			settleAll(rows, Refused, reasonBatchRefused, message)
 			r.warn("%s", message)
 			break
@@ -169,11 +175,14 @@ func (r *Row) fingerprint() uint64 {
 }
 
 // wasSentAs reports whether a fingerprint is of the row as it stands, or as it was while its execution date was ahead.
-// It may also be as the previous release sent the row, with its text as the memo and no details.
+// It may also be as earlier releases sent the row: with its numbers' apostrophes, or with its text as the memo and no details.
 func (r *Row) wasSentAs(fingerprint uint64) bool {
 	for _, release := range []ledger.ReleaseTime{r.Release, r.date()} {
 		sent := Row{Payment: r.Payment}
 		if sent.Release = release; fingerprint == sent.fingerprint() {
+			return true
+		}
+		if sent.Details = r.Marked; r.Marked != nil && fingerprint == sent.fingerprint() {
 			return true
 		}
 		if sent.Memo, sent.Details = r.Text(), nil; fingerprint == sent.fingerprint() {
