@@ -14,6 +14,7 @@ The checker's excuse and the reference's sentence are gone.
 | Read any part of a range as it arrives | That splits ranges, so the cursor would have no bound |
 
 **Tests.** `holding.TestARequestThatWasOvertakenComesBeforeItsExpiry` and `holding.TestEveryPendingEntryComesOnceThroughMoreGapsThanACursorHolds` fail without the fix.
+`sim.TestRandomReads` no longer excuses an overtaken entry, unless it is a dated credit.
 Seed 29500011 passes with the strict checker, but the product has changed since, so that need not be the same run. Expiries were not tried through faults on real processes.
 
 **Cost.** A cursor grows by a few bytes for each range. With 512 ranges, entries beyond a gap wait until one has filled, as they do in a bank's feed with 32. Not timed.

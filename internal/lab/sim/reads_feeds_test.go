@@ -98,7 +98,7 @@ func (x *examination) follow(key feedKey) {
 		}
 		unsure := r.Dated() && r.To == key.account && r.Outpost != r.To.Home() && !m.isFinal(r)
 		asFinal, came := f.given[r.ID()]
-		if overtaken := r.Outpost != m.home && !key.ofAll; !waits(r) && (m.isFinal(r) && !asFinal || !came && !unsure && !overtaken) {
+		if overtaken := r.Outpost != m.home && !key.ofAll && r.Dated() && r.To == key.account; !waits(r) && (m.isFinal(r) && !asFinal || !came && !unsure && !overtaken) {
 			x.Require(false, "the feed %+v has not given %+v", key, *r)
 		}
 	}
