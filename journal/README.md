@@ -73,9 +73,12 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [byte-bounds](byte-bounds.md): Caches, steps and queues are bounded in bytes.
 - [one-budget](one-budget.md): A replica's parts share one budget of memory.
 - [one-release-back](one-release-back.md): Only the previous release runs beside this one.
+- [one-decider](one-decider.md): The log names the one vault that decides takeovers.
+- [commands-read-no-cold-files](commands-read-no-cold-files.md): A command carries the old data that it needs.
 
 ## Restores, outposts and secret keys
 
+- [any-copy](any-copy.md): A restore chooses the history first, and takes its bytes from any copy.
 - [restore](restore.md): How outposts agree where a lost stream ends.
 - [carried-history](carried-history.md): A newcomer takes the history from a disk, once its links have confirmed the chains.
 - [last-resort](last-resort.md): A restored outpost can't serve before it has the backlog, or its final history could shrink.
@@ -120,6 +123,8 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [currency](currency.md): A network names its currency once.
 - [iso20022-and-clients](iso20022-and-clients.md): ISO 20022 files, and clients for Python and TypeScript.
 - [console](console.md): The web console, and how it pays only once.
+- [bank-is-its-name](bank-is-its-name.md): A bank's accounts, tokens, limit and position all follow from its name.
+- [returns-and-rejections](returns-and-rejections.md): When a message is rejected, and how a return names its payment.
 
 ## Speed
 
