@@ -2393,7 +2393,9 @@ type LookUpKeysResponse_Result struct {
 	// Set if the key has no answer, but is taken by a refusal that a restore has left in doubt.
 	InDoubt bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// With run_keys, the payer's key for the same row that was accepted, or else one that was cancelled, if there is any.
-	DecidingKey   string `protobuf:"bytes,8,opt,name=deciding_key,json=decidingKey,proto3" json:"deciding_key,omitempty"`
+	DecidingKey string `protobuf:"bytes,8,opt,name=deciding_key,json=decidingKey,proto3" json:"deciding_key,omitempty"`
+	// Set for a bank, if the key was accepted before the account came to it from another bank. Its own request would get "key_reused".
+	Inherited     bool `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2482,6 +2484,13 @@ func (x *LookUpKeysResponse_Result) GetDecidingKey() string {
 		return x.DecidingKey
 	}
 	return ""
+}
+
+func (x *LookUpKeysResponse_Result) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 type LookUpKeysResponse_Paid struct {
@@ -2719,12 +2728,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"remittance\x1a-\n" +
 	"\tReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\"\xf2\x04\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\x90\x05\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
 	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x12M\n" +
-	"\x0fpaid_references\x18\x04 \x03(\v2$.meridian.v1.LookUpKeysResponse.PaidR\x0epaidReferences\x1a\x97\x02\n" +
+	"\x0fpaid_references\x18\x04 \x03(\v2$.meridian.v1.LookUpKeysResponse.PaidR\x0epaidReferences\x1a\xb5\x02\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
@@ -2733,7 +2742,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\x12.\n" +
 	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12!\n" +
-	"\fdeciding_key\x18\b \x01(\tR\vdecidingKey\x1aF\n" +
+	"\fdeciding_key\x18\b \x01(\tR\vdecidingKey\x12\x1c\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\x1aF\n" +
 	"\x04Paid\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12(\n" +
 	"\x05entry\x18\x02 \x01(\v2\x12.meridian.v1.EntryR\x05entry\"V\n" +

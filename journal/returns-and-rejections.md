@@ -27,7 +27,7 @@ On real processes, the command of 46dfa334 made a return with an `RtrId`, made o
 
 ## What is left
 
-- A copy with another payer is paid again unless it has the same UETR and payee. `TxId` alone can't be claimed for all payers, since each customer's program may choose its own.
+- A copy with another payer is paid again unless it has the same UETR and payee, and its payer the same home. A restore that loses a key loses its claim too. `TxId` alone can't be claimed for all payers, since each customer's program may choose its own.
 - A return that gives only an id has nothing to check a slip against.
 - A refusal of a return with no `RtrId` is recorded under its payment's id. If a restore then remakes that payment, a copy by reference is decided afresh. No call gives a payment's former ids, and a key without the id would be shared by payments that are alike, which was the bug of the second rent (`clearing.TestKnownIssueARejectedReturnWithNoIDIsMadeOnceItsPaymentIsRemade`).
 

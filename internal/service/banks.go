@@ -78,12 +78,17 @@ func askedUnused(in *api.IssueTokenRequest, accounts entry.AccountRanges) (unuse
 	return unused, nil
 }
 
+// handovers gives none unless the caller is a bank, since only a bank can take a former bank's keys for its own.
+func (c *caller) handovers(l *ledger.Queries) positions.Handovers {
+	if c.Role != token.Bank {
+		return nil
+	}
+	return l.Handovers()
+}
+
 // hideFormerKeys takes out of a bank's rows the keys from before their accounts came to it from another bank. It would match those against its own.
 func (c *caller) hideFormerKeys(l *ledger.Queries, rows []ledger.Row) {
-	if c.Role != token.Bank {
-		return
-	}
-	handovers := l.Handovers()
+	handovers := c.handovers(l)
 	for i := 0; i < len(rows) && len(handovers) > 0; i++ {
 		row := &rows[i]
 		maker := row.From

@@ -180,6 +180,7 @@ func (s *queries) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 		out, reader := &api.LookUpKeysResponse{FinalPosition: uint64(l.FinalPosition()), KeysLostUntil: stamp(lostUntil)}, l.KeyReader()
 		results, unused := make([]api.LookUpKeysResponse_Result, len(in.Keys)), l.UnusedKeys(requests)
 		out.Results = make([]*api.LookUpKeysResponse_Result, len(in.Keys))
+		handovers := callerOf(ctx).handovers(l)
 		for i, k := range in.Keys {
 			result := &results[i]
 			if out.Results[i] = result; unused[i] && k.To == "" {
@@ -202,6 +203,7 @@ func (s *queries) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 				result.Outcome, result.Reason, result.Fingerprint = api.OutcomeRefused, found.Refusal.String(), found.Fingerprint
 			default:
 				result.Outcome, result.Fingerprint = api.OutcomeAccepted, found.Fingerprint
+				result.Inherited = handovers.Before(found.Row.Number, requests[i].From)
 				if result.Entry, err = s.detailedEntry(ctx, l, &found.Row); err != nil {
 					return nil, err
 				}

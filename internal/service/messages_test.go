@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -62,4 +63,24 @@ func TestAMessageIsCarriedOutOnceAtAnyReplica(t *testing.T) {
 			equal(t, "the reason", client.Reason(err), reason)
 		}
 	}
+}
+
+// Both banks call their first return rt-0, and the tenant pays each month under one reference.
+func TestANewBanksReturnIsNotSettledByTheOldOnes(t *testing.T) {
+	r, ctx := newRegistry(t), rig.Context(t)
+	back := bytes.ReplaceAll(returns(1, "earth-1:1"), []byte("<TxInf>"), []byte("<TxInf><RtrId>rt-0</RtrId>"))
+	send := func(b bank) string {
+		got := rig.Must(b.SubmitMessage(ctx, &api.SubmitMessageRequest{Document: back}))(t).Transactions[0]
+		return got.Status + got.Code
+	}
+	rent := func(month string) {
+		rig.Must(r.admin().Pay(ctx, &api.Payment{Key: month, From: "earth-1:1", To: "earth-1:2", AmountMinor: 1, EndToEndId: "inv-0"}))(t)
+	}
+	old := r.bank("old", "2-5")
+	rent("march")
+	equal(t, "the old bank's return, and its retry", send(old)+send(old), "ACSCACSC")
+	r.revoke(old)
+	next := r.bank("new", "2-5")
+	rent("april")
+	equal(t, "the new bank's", send(next), "RJCTAM05")
 }

@@ -99,8 +99,12 @@ func ReadInterbank(source io.Reader, take func(Transaction) error, report func(l
 
 // checkTexts finds what the ledger would not take, so that a message never stops at it halfway.
 func (t *Transaction) checkTexts() error {
+	kept := t.Remittance
+	if t.Return != nil { // its payment's text is only compared, and a statement adds the memo to that
+		kept = t.Return.Memo
+	}
 	switch {
-	case !entry.ValidText(t.Remittance), t.Return != nil && !entry.ValidText(t.Return.Memo):
+	case !entry.ValidText(kept):
 		return fmt.Errorf("its texts have over %d characters in all", entry.MaxMemoRunes)
 	case !entry.ValidText(t.PayeeName):
 		return fmt.Errorf("Cdtr/Nm has over %d characters", entry.MaxMemoRunes)

@@ -80,7 +80,13 @@ func (o *Outpost) returnByID(ctx context.Context, t *iso20022.Transaction, id st
 		return invalid(request.NotRefundable.String(), "%s is no payment", id), nil
 	}
 	if !keyUnused {
-		if answer, err := o.firstAnswer(ctx, t, id, paid.To, returnKey(t, id)); answer != nil || err != nil {
+		answer, err := o.firstAnswer(ctx, t, id, paid.To, returnKey(t, id))
+		if answer.GetOutcome() == api.OutcomeRefused && t.OwnID() == "" { // it may have been made all the same, under its former key
+			if former, err := o.firstAnswer(ctx, t, id, paid.To, formerKey(t, paid)); err != nil || former.GetOutcome() == api.OutcomeAccepted {
+				return former, err
+			}
+		}
+		if answer != nil || err != nil {
 			return answer, err
 		}
 	}
@@ -145,10 +151,13 @@ func (o *Outpost) firstAnswer(ctx context.Context, t *iso20022.Transaction, id, 
 		answer.Message = "it was refused when it first came"
 		return answer, nil
 	}
-	if same, err := o.repeats(ctx, t, id, first.Entry); same || err != nil {
+	how := "with other fields"
+	if first.Inherited && t.OwnID() != "" { // any other key names its payment, whoever used it
+		how = "by the account's former bank"
+	} else if same, err := o.repeats(ctx, t, id, first.Entry); same || err != nil {
 		return answer, err
 	}
-	answer = invalid(api.ReasonKeyReused, "its id was used with other fields, so nothing was done; that request was accepted as %s, and a new id would carry this one out as well", first.Entry.Id)
+	answer = invalid(api.ReasonKeyReused, "its id was used %s, so nothing was done; that request was accepted as %s, and a new id would carry this one out as well", how, first.Entry.Id)
 	answer.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: first.Entry.Id}
 	return answer, nil
 }

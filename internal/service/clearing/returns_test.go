@@ -169,11 +169,12 @@ func TestKnownIssueARejectedReturnWithNoIDIsMadeOnceItsPaymentIsRemade(t *testin
 	knowntest.ExpectFailure(t, got == "RJCT frozen", "a copy of the rejected return got %s", got)
 }
 
-// The release of format 7 gave a return by reference this key, if it had no RtrId.
+// The release of format 7 gave the example this key, if it had no RtrId.
+const exampleFormerKey = "pacs.004-of#2f15c18d83becf7f79d1e79c7f442a70c05d20e367611e92"
+
 func TestAReturnOfTheLastReleaseKeepsItsAnswer(t *testing.T) {
-	const key = "pacs.004-of#2f15c18d83becf7f79d1e79c7f442a70c05d20e367611e92"
 	c := newCredited("mars-7")
-	if _, err := c.ReturnPayment(t.Context(), &api.ReturnPaymentRequest{Key: key, Id: "mars-7", Reason: "AC06", AmountMinor: new(int64(45_00))}); err != nil {
+	if _, err := c.ReturnPayment(t.Context(), &api.ReturnPaymentRequest{Key: exampleFormerKey, Id: "mars-7", Reason: "AC06", AmountMinor: new(int64(45_00))}); err != nil {
 		t.Fatal(err)
 	}
 	c.want(t, made, withoutID)
@@ -183,7 +184,7 @@ func TestAReturnOfTheLastReleaseKeepsItsAnswer(t *testing.T) {
 	c.want(t, "ACSC mars-101", withoutID, naming("mars-8"))
 
 	c = newCredited("mars-7")
-	c.refusals[key] = api.ReasonFrozen
+	c.refusals[exampleFormerKey] = api.ReasonFrozen
 	c.want(t, "RJCT frozen", withoutID)
 }
 
@@ -281,4 +282,23 @@ func TestARefundWithTheReferenceIsATwinToo(t *testing.T) {
 	c := newCredited("mars-7")
 	c.add("mars-8").RefundOf = "mars-3"
 	c.want(t, "PDNG ambiguous")
+}
+
+// The release of format 7 could refuse a return by its payment's id, and then make it by reference, under another key.
+func TestAReturnThatTheLastReleaseMadeOutranksItsRefusal(t *testing.T) {
+	c := newCredited("mars-7")
+	c.refusals["pacs.004-of mars-7 4500"] = api.ReasonFrozen
+	c.want(t, "RJCT frozen", withoutID)
+	if _, err := c.ReturnPayment(t.Context(), &api.ReturnPaymentRequest{Key: exampleFormerKey, Id: "mars-7", Reason: "AC06", AmountMinor: new(int64(45_00))}); err != nil {
+		t.Fatal(err)
+	}
+	c.want(t, made, withoutID)
+	c.want(t, made, withoutID, naming("mars-7"))
+}
+
+func TestAReturnMayCopyBothTextsOfAStatement(t *testing.T) {
+	c := newCredited("mars-7")
+	paid := c.credits[0]
+	paid.Remittance, paid.Memo = strings.Repeat("é", 140), strings.Repeat("ü", 140)
+	c.want(t, made, []string{"</OrgnlTxRef>", "<RmtInf><Ustrd>" + paid.Remittance + "</Ustrd><Ustrd>" + paid.Memo + "</Ustrd></RmtInf></OrgnlTxRef>"})
 }

@@ -1325,6 +1325,8 @@ class LookUpKeysResponseResult:
     """Set if the key has no answer, but is taken by a refusal that a restore has left in doubt."""
     deciding_key: str = ""
     """With run_keys, the payer's key for the same row that was accepted, or else one that was cancelled, if there is any."""
+    inherited: bool = False
+    """Set for a bank, if the key was accepted before the account came to it from another bank. Its own request would get "key_reused"."""
 
 
 @dataclass(kw_only=True, slots=True)
