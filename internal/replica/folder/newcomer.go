@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -14,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/roster"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 // firstGeneration is that of a newcomer's keys. Generation 0 is the founders', whose link keys were handed out together.
@@ -59,7 +61,7 @@ func (a *Admin) noteIfUnfurnished(home entry.Outpost) error {
 	return WriteTOML(a.unfurnishedPath(home), struct{}{})
 }
 
-// Furnish writes the folders and the first data of a newcomer that has never run.
+// Furnish writes a newcomer's folders and its first data. It keeps data that is whole, since a replica may have run on it.
 func (a *Admin) Furnish(home entry.Outpost) error {
 	if err := a.noteRotation(home, Rotated{Generation: firstGeneration, Oldest: firstGeneration}); err != nil {
 		return err
@@ -69,6 +71,9 @@ func (a *Admin) Furnish(home entry.Outpost) error {
 	}
 	for slot := range a.Network.Outposts[home].Listed().All() {
 		data := filepath.Join(ReplicaDir(a.Root(), a.Network, home, slot), DataFolder)
+		if a.formatted(home, data) {
+			continue
+		}
 		if _, err := SetAside(data); err != nil { // an earlier attempt may have been cut off
 			return err
 		}
@@ -83,6 +88,12 @@ func (a *Admin) Furnish(home entry.Outpost) error {
 		return err
 	}
 	return syncDir(a.Dir)
+}
+
+// formatted goes by the owner's mark, which format writes last.
+func (a *Admin) formatted(home entry.Outpost, data string) bool {
+	marks, _ := (&Replica{Network: a.Network, Home: home}).checkMark(data)
+	return marks > 0 && !raftgroup.Vacant(vfs.Default, data)
 }
 
 // WriteOutpost writes or rewrites the folders of an outpost's replicas and receiver. Data is kept.
