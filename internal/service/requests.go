@@ -3,6 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -36,15 +38,25 @@ func (s *payments) RequestPayment(ctx context.Context, in *api.PaymentRequest) (
 		return nil, malformed("an account can't ask itself for money")
 	}
 	r.Kind, r.Release = entry.Ask, ledger.ReleaseAfter(wait)
+	took, err := s.timeFloods(ctx, &r)
+	if err != nil {
+		return nil, err
+	}
+	return s.submitSequel(ctx, apiconnect.LedgerRequestPaymentProcedure, in, took, r)
+}
+
+// timeFloods gives the time of the look-ups that every replica will make for a request to pay. The request needs nothing
+// that they find, so if long reads leave them no room, it counts as the costliest kind and is not turned away.
+func (s *payments) timeFloods(ctx context.Context, r *ledger.Request) (time.Duration, error) {
 	took, err := scan(ctx, s.reading, func(l *ledger.Queries) (time.Duration, error) {
 		began := time.Now()
 		_, err := l.Floods(r.From, r.To)
 		return time.Since(began), err
 	})
-	if err != nil {
-		return nil, err
+	if problem, ok := errors.AsType[*rpc.Problem](err); ok && (problem.Reason == api.ReasonOverloaded || problem.Reason == api.ReasonRateLimited) {
+		return math.MaxInt64, nil
 	}
-	return s.submitSequel(ctx, apiconnect.LedgerRequestPaymentProcedure, in, took, r)
+	return took, err
 }
 
 func (s *payments) PayRequest(ctx context.Context, in *api.RequestAnswer) (*api.Answer, error) {
