@@ -8,3 +8,4 @@ After seed 27011000 failed, `sim.TestRandomRestoresWithColdFiles` kept 4 MiB of 
 Seeds 1, 2, 3 and 27011000 pass, so the product was not changed. It adds three seeds of about half a minute to CI.
 
 **Not established.** We did not count how many restores in those runs named a gap. Neither storm requires that answers of a second ago survive, and the first never has. Only `sim.TestRandomRestoresFromVaults` does.
+A reviewer, also a model, ran it with `-seeds 40`, and 2 of its 10 restores named a gap.

@@ -10,3 +10,4 @@
 
 **What is left.** The closure is not required to come before the refusal. In worlds with restores, nothing checks that a freeze was lost only where it had to be, or that a feed has keys.
 The last two rows were run only on correct histories, with no fault planted.
+A reviewer, also a model, then sent each freeze twice in `sim.TestRandomSchemeRestores`, and the count of freezes caught that.

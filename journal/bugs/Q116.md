@@ -21,3 +21,5 @@ Seed 29500011 passes with the strict checker, but the product has changed since,
 
 **What is left.** An outpost in format 7 keeps the old order, since 46dfa334 would refuse the cursor. A cursor that passed a gap in format 7 has no note of it.
 Late details can still come twice once a cursor is owed more than 4,096 ranges. That part of Q29 was not worked on.
+
+A tester, also a model, then ran it on real processes: a lossy, narrow link after a blackout, a dark third outpost and a failover. 821 of 1,326 entries were overtaken. Each came once as pending and once as final, and each of 16 expiries once, after its request.
