@@ -14,6 +14,6 @@ So each object begins right after what is confirmed, and repeats the entries of 
 
 **Tests.** `sim.TestASlowVaultLagsByOneCallAndNeverHasAGap`, `sim.TestOnePutThatHangsHoldsUpNoOther` and `sim.TestAVaultThatIsLateAgainAndAgainKeepsItsAlarmInBetween`.
 
-**Cost.** A store that takes over 125 ms a call gets each entry more than once: about twice at 200 ms, and at most eight times. The objects on their way never pass 4 MiB together, so a backlog is sent once.
+**Cost.** A store that takes over 125 ms a call gets each entry more than once: about twice at 200 ms, and at most eight times. The objects on their way never pass 4 MiB together, so a backlog is sent once. That bound was [too loose for a narrow link](narrow-vault-never-catches-up.md).
 
 **What is left.** No design keeps the second on a disk where one commit and one put take longer than that. The restore storms are unchanged, and would still fail on such a disk.

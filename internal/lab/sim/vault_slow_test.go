@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/longtest"
 )
 
 // slowPuts has each of Far's log objects take up to some time, so that they overtake each other.
@@ -80,4 +82,35 @@ func TestAReplicaThatShipsToAnotherVaultThanItsFileNamesIsAnAlarm(t *testing.T) 
 	moved.Outposts[Far].Vault = "/mnt/new"
 	follower.Replica.FollowFile(moved)
 	w.awaitVaultAlarm("has named another vault")
+}
+
+// A store may be slow because its link is full. More repeats would then make it slower still, and it would never catch up.
+func TestABusyOutpostRepeatsLittleToASlowVault(t *testing.T) {
+	longtest.Slow(t)
+	w := vaultWorld(t)
+	w.Options.Vault.LogBytes, w.Options.Group.RetainBytes = 4<<20, 4<<20
+	for _, m := range w.Outposts[Far] {
+		m.Kill()
+		m.Start()
+		w.AwaitVault(Far)
+	}
+	sent, distinct := 0, map[uint64]bool{}
+	w.Vaults[Far].onPut = func(name string) {
+		var ignored, first, last uint64
+		if _, object, ok := strings.Cut(name, "/log/"); ok {
+			_, err := fmt.Sscanf(object, "%x-%x-%x-%x-%x", &ignored, &ignored, &ignored, &first, &last)
+			w.Must(err)
+			for ; first <= last; first++ {
+				sent, distinct[first] = sent+1, true
+			}
+		}
+	}
+	w.slowPuts(4 * time.Second)
+	for range 32 {
+		w.Submit(w.Bulk(Far, 300))
+		w.Sim.Run(250 * ms)
+	}
+	w.slowPuts(0)
+	w.AwaitVault(Far)
+	w.Require(sent <= 2*len(distinct), "%d log entries were sent %d times", len(distinct), sent)
 }

@@ -15,10 +15,15 @@ import (
 
 // A store that takes longer than shipEvery has several log objects on their way at once, so that it lags by about one call.
 // Each begins right after what the vault is known to have, and so repeats the entries of the others. They may then land in any order,
-// or never, and leave no gap. Together they stay within the size of one object, so a narrow link gets each entry once.
+// or never, and leave no gap. Together they stay within the size of one object.
+// On a narrow link the repeats would slow each other, and so grow without end. So unless the flights are small, half of a further one must be new.
+// A link that can carry the log lands an object before as much again has been committed, and so gets each entry once.
 
 // mostFlights keeps up the pace at a store that takes a second for each call, since an object needs a put and a probe.
 const mostFlights = 8
+
+// smallFlights is how many bytes the slowest link carries between two marks.
+const smallFlights = int64(s3SlowestRate * shipEvery / time.Second)
 
 // flight is a log object on its way.
 type flight struct {
@@ -45,16 +50,21 @@ func (r *shipment) reach() uint64 {
 	return reach
 }
 
+// flying is how many bytes are on their way.
+func (r *shipment) flying() (bytes int64) {
+	for _, f := range r.flights {
+		bytes += f.bytes
+	}
+	return bytes
+}
+
 // hasRoom reports whether another flight may begin. Otherwise the end of one hurries the shipper.
 func (s *shipper) hasRoom() bool { return len(s.idle) > 0 && !s.run.crowded }
 
 // send begins the next object under a mark.
 func (s *shipper) send(under shipping.Mark) {
 	r := s.run
-	first, room := r.has+1, s.Options.LogBytes
-	for _, f := range r.flights {
-		room -= f.bytes
-	}
+	first, room := r.has+1, s.Options.LogBytes-r.flying()
 	s.Replica.FetchCommitted(first, under.Index, max(room, 1), func(e raftgroup.Extent, read func() ([]*pb.Entry, error)) {
 		s.loop.Post(func() {
 			switch {
@@ -89,8 +99,17 @@ func (s *shipper) launch(under shipping.Mark, read func() ([]*pb.Entry, error)) 
 	if f.name.last == r.marked {
 		f.markedAt = r.markedAt
 	}
+	var repeated int64
+	reach := r.reach()
 	for _, e := range entries {
-		f.bytes += int64(len(e.Data))
+		if f.bytes += int64(len(e.Data)); e.GetIndex() <= reach {
+			repeated = f.bytes
+		}
+	}
+	if 2*repeated > f.bytes && r.flying()+f.bytes > smallFlights {
+		// The next mark may bring enough that is new, but marks must not pile up behind a put that hangs.
+		r.passedOver, r.crowded = under.Index, len(s.Replica.View().State.Marks) > 2*mostFlights
+		return
 	}
 	sender := s.idle[len(s.idle)-1]
 	s.idle, r.flights = s.idle[:len(s.idle)-1], append(r.flights, f)
@@ -100,7 +119,7 @@ func (s *shipper) launch(under shipping.Mark, read func() ([]*pb.Entry, error)) 
 		s.loop.Post(func() {
 			s.idle = append(s.idle, sender)
 			if i := slices.Index(r.flights, f); i >= 0 && s.run == r {
-				r.flights, r.crowded = slices.Delete(r.flights, i, i+1), false
+				r.flights, r.crowded, r.passedOver = slices.Delete(r.flights, i, i+1), false, 0
 				if r.failure = cmp.Or(r.failure, err); r.failure == nil {
 					s.landed(f, snapshot, size)
 				}

@@ -55,6 +55,8 @@ type shipment struct {
 	flights []*flight
 	crowded bool
 	failure error
+	// passedOver is a mark whose object would mostly repeat the flights. It waits until one has ended.
+	passedOver uint64
 }
 
 func newShipper(s *site, g *guard) *shipper {
@@ -201,7 +203,7 @@ func (s *shipper) ship(v *View) {
 	case !s.hasRoom():
 		s.rest(shipEvery)
 		return
-	case r.reach() < last.Index && last.Index > r.spent:
+	case r.reach() < last.Index && last.Index > max(r.spent, r.passedOver):
 		s.send(last)
 		return
 	}
