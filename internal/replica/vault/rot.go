@@ -18,5 +18,5 @@ func getOrBlame(name string, get func(name string) ([]byte, error), mayBeRot fun
 			return nil, err
 		}
 	}
-	return nil, disk.Corruptf("%s, again and again, though the store gives other objects", err.Error())
+	return nil, disk.Corruptf("%s, again and again, though the store gives other objects; if part of the store is down, try again once it is back", err.Error())
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/vault"
 	"meridian.example/meridian/internal/replica/vault/vaulttest"
 )
@@ -104,6 +105,24 @@ func TestAnObjectThatAloneCantBeReadIsDamaged(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueAPassingFailureOfOneObjectIsTakenForDamage(t *testing.T) {
+	t.Parallel()
+	var failures atomic.Int32
+	sound := vaulttest.FakeS3(t)
+	bucket := openBucket(t, "s3://vaults/mars"+vaulttest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/away") && failures.Add(-1) >= 0 {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		sound.ServeHTTP(w, r)
+	})))
+	must(vault.Create(bucket, mars, vault.KindVault))
+	must(0, bucket.Put("o/away", []byte("kept")))
+	failures.Store(15)
+	_, err := vault.Patient(t.Context(), bucket).Get("o/away")
+	knowntest.ExpectFailure(t, err == nil, "it gave %v", err)
 }
 
 func TestABadSectorOfAShareIsDamage(t *testing.T) {
