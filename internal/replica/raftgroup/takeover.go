@@ -67,10 +67,11 @@ func (t *takingOver) check(o takeover.Order) error {
 	return nil
 }
 
-// staying leaves out the members that a serving group is to remove, as those that were admitted again before a takeover's command had ended.
+// staying leaves out the members that a serving group is to remove, and one that has not finished joining, as it may never.
+// Old replicas can be either, if they were admitted again before a takeover's command had ended.
 func (t *takingOver) staying() network.SlotSet {
 	if _, removed := t.g.config.Listed(); t.g.hasMajority() {
-		return t.g.seats().All() &^ removed
+		return t.g.seats().Staying &^ removed
 	}
 	return t.g.seats().All()
 }

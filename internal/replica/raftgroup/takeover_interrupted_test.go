@@ -79,3 +79,21 @@ func TestASurvivorLearnsOfAnAbortFromTheVault(t *testing.T) {
 		h.converge()
 	})
 }
+
+// The command was cut off before it had changed any file. An old replica was then admitted again, and stopped before it could vote.
+func TestATakeoverCanBeRepeatedBesideAReplicaThatHasNotFinishedJoining(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.cutPower(h.b...)
+		h.mustTakeOver(h.a...)
+		h.start(h.b...)
+		h.await(time.Minute, "an old replica to be admitted", func() bool { return h.a1.group.Status().Changing != 0 })
+		h.cutPower(h.b...)
+		h.sim.Run(time.Second)
+		h.require(h.a2.group.Status().Changing != 0, "it has joined")
+		h.must(h.takeOver(plain, h.a...))
+		for _, n := range h.a {
+			n.file = networkFile{listed: 0b0011, removed: 0b1100}
+		}
+		h.awaitMembers(2)
+	})
+}
