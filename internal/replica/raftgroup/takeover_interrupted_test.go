@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup/takeover"
 )
 
@@ -95,5 +96,19 @@ func TestATakeoverCanBeRepeatedBesideAReplicaThatHasNotFinishedJoining(t *testin
 			n.file = networkFile{listed: 0b0011, removed: 0b1100}
 		}
 		h.awaitMembers(2)
+	})
+}
+
+// A store that throttles fails each call at once, so no call is ever slow.
+func TestKnownIssueAVaultThatFailsForAMomentFailsATakeover(t *testing.T) {
+	inHalves(t, func(h *halves) {
+		h.cutPower(h.b...)
+		h.sim.Run(3 * time.Second)
+		h.vault.silent = true
+		h.sim.After(time.Second, func() { h.vault.silent = false })
+		err := h.takeOver(plain, h.a...)
+		knowntest.ExpectFailure(h.t, err == nil, "the takeover gave %v", err)
+		h.sim.Run(time.Second)
+		h.mustTakeOver(h.a...)
 	})
 }
