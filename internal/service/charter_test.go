@@ -161,3 +161,19 @@ func TestAHolderCannotCancelItsOwnFreeze(t *testing.T) {
 	}
 	equal(t, "a payment under the key", rig.Must(holder.Pay(ctx, payment("review-1")))(t).Reason, "cancelled")
 }
+
+func TestTakingAccountsFromAnUnnamedBankIsAHandover(t *testing.T) {
+	for what, given := range map[string]struct{ had, name, gets string }{
+		"a merger":          {"1-5", "first", "1-5,9000"},
+		"one of its ranges": {"1-5,300-399", "north", "1-5"},
+	} {
+		t.Run(what, func(t *testing.T) {
+			r, ctx := newRegistry(t), rig.Context(t)
+			unnamed := newBank(t, r.Network, given.had, ample)
+			rig.Must(unnamed.Pay(ctx, payment("k")))(t)
+			r.revoke(unnamed)
+			_, err := r.bank(given.name, given.gets).Pay(ctx, payment("k"))
+			equal(t, "the next bank's payment", client.Reason(err), "key_reused")
+		})
+	}
+}

@@ -19,6 +19,8 @@ type Charter struct {
 	Freed entry.AccountRanges
 	// Leaving are all the accounts that some bank loses.
 	Leaving entry.AccountRanges
+	// Taken are the accounts that it gets from unnamed losers.
+	Taken entry.AccountRanges
 	// Stays is the bank's record if that only grows, and no other record has any of the accounts. Otherwise Ends has all that do.
 	Stays *Bank
 	Ends  []Bank
@@ -45,7 +47,7 @@ func (s *State) Plan(name string, accounts entry.AccountRanges, holdings positio
 	for _, loser := range c.Losers {
 		rest := holdings[loser].Without(accounts)
 		if c.Leaving = c.Leaving.With(holdings[loser].Without(rest)); !entry.ValidBankName(loser) {
-			c.Freed = c.Freed.With(rest)
+			c.Freed, c.Taken = c.Freed.With(rest), c.Taken.With(holdings[loser].Without(rest))
 		}
 	}
 	c.Leaving = c.Leaving.With(c.Freed)

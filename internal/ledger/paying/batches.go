@@ -137,13 +137,17 @@ func (ba *Applier) deliver(p *request.Proposal) error {
 			continue
 		}
 		*answer = t.answers[row]
-		answer.Incarnation = ba.Recovery.Closings.Incarnation(ba.Streams.Home, answer.Number)
 		if t.batch.Rows[row].Kind == entry.Open && answer.Outcome == request.Accepted {
 			var err error
 			if answer.Account, err = ba.opened(&t.batch.Rows[row], answer.Number); err != nil {
 				return err
 			}
+			// If a restore's copy lacks a handover, the successor has the former bank's keys for openings.
+			if bank := t.batch.Bank; answer.Replayed && bank.Accounts.Has(answer.Account.Number()) {
+				*answer = ba.unlessInherited(*answer, bank, answer.Account)
+			}
 		}
+		answer.Incarnation = ba.Recovery.Closings.Incarnation(ba.Streams.Home, answer.Number)
 		if answer.Reason == request.PayeeClosed {
 			var err error
 			if answer.Account, err = ba.Own.Manager.Heir(t.batch.Rows[row].To, ba.Accounts, ba.Streams.View, ba.Recovery.Closings); err != nil {

@@ -56,7 +56,11 @@ func (b *Bookkeeper) outpost() string { return b.Own.Streams.Names[b.Own.Streams
 
 // Assign gives a name those of some accounts that it lacks.
 func (b *Bookkeeper) Assign(name string, accounts entry.AccountRanges) {
-	for r := range accounts.Without(b.holdings()[name]).All {
+	b.write(name, accounts.Without(b.holdings()[name]))
+}
+
+func (b *Bookkeeper) write(name string, accounts entry.AccountRanges) {
+	for r := range accounts.All {
 		b.Own.Append(&request.Request{Kind: entry.Assign, Memo: entry.Assignment{Bank: name, AccountRange: r}.Memo()}, entry.Extras{})
 	}
 	b.Own.Flush()
@@ -88,6 +92,7 @@ func (b *Bookkeeper) Charter(name string, accounts entry.AccountRanges, before *
 		c.Name = b.newName()
 	}
 	b.Assign(c.Name, accounts)
+	b.write(c.Name, c.Taken) // once more, or the stream would show these as an unnamed bank that has been given a name
 	b.Assign(entry.NoBank(b.outpost()), c.Freed)
 }
 

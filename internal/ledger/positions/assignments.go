@@ -91,7 +91,7 @@ func (h Holdings) NameOf(accounts entry.AccountRanges) string {
 func finalOrder(all []Assignment, counts []entry.Number) []Assignment {
 	final := slices.DeleteFunc(slices.Clone(all), func(a Assignment) bool { return a.Number > counts[a.Stream] })
 	slices.SortFunc(final, func(a, b Assignment) int {
-		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Stream, b.Stream))
+		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
 	return final
 }

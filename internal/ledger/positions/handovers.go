@@ -33,16 +33,20 @@ func (s *State) Handovers(home entry.Outpost) Handovers {
 }
 
 func handoversOf(all []Assignment, home entry.Outpost) (h Handovers) {
-	own := slices.DeleteFunc(slices.Clone(all), func(a Assignment) bool { return a.Stream != home || strings.HasSuffix(a.Bank, entry.NoBank("")) })
+	own := slices.DeleteFunc(slices.Clone(all), func(a Assignment) bool { return a.Stream != home })
 	l := lotsOf(own, 0)
-	last, at := make([]*Assignment, len(l)), make([]entry.Number, len(l))
+	last, at, freed := make([]*Assignment, len(l)), make([]entry.Number, len(l)), make([]bool, len(l))
 	for i := range own {
 		a := &own[i]
+		frees := strings.HasSuffix(a.Bank, entry.NoBank(""))
 		for lot, end := l.span(a); lot < end; lot++ {
-			if last[lot] != nil && !a.continues(last[lot]) {
-				at[lot] = a.Number
+			if !frees {
+				if last[lot] != nil && !a.continues(last[lot], freed[lot]) {
+					at[lot] = a.Number
+				}
+				last[lot] = a
 			}
-			last[lot] = a
+			freed[lot] = frees
 		}
 	}
 	for lot, n := range at {
@@ -53,10 +57,14 @@ func handoversOf(all []Assignment, home entry.Outpost) (h Handovers) {
 	return h
 }
 
-// continues reports whether an assignment is to the same bank as an earlier one. An unnamed bank stays itself when it is given a name.
-func (a *Assignment) continues(earlier *Assignment) bool {
-	renames := entry.ValidBankName(a.Bank) && a.First <= earlier.First && earlier.Last <= a.Last
-	return a.Bank == earlier.Bank || renames && (!a.ByName || !entry.ValidBankName(earlier.Bank))
+// continues reports whether an assignment is to the same bank as an earlier one. freed says that the account was no bank's in between.
+// An unnamed bank stays itself when it is given a name. If it has been taken over instead, the assignment comes twice.
+func (a *Assignment) continues(earlier *Assignment, freed bool) bool {
+	if a.Bank == earlier.Bank {
+		return freed
+	}
+	renames := !freed && entry.ValidBankName(a.Bank) && a.First <= earlier.First && earlier.Last <= a.Last
+	return renames && (!a.ByName || !entry.ValidBankName(earlier.Bank))
 }
 
 // Before reports whether the own stream's entry n is from before an account last went from one bank to another.

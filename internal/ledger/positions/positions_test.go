@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
 )
@@ -240,4 +241,48 @@ func TestAReadKeepsNoFileForEachAssignment(t *testing.T) {
 	files, _ := all[Earth].FS.List("/ledger/positions")
 	files = slices.DeleteFunc(files, func(name string) bool { return strings.HasPrefix(name, "span-") })
 	Want(t, fmt.Sprint("the files ", files), len(files), 1)
+}
+
+// The restored banks' part lacks the handover, so the successor has the former bank's ID, and with it the keys of its openings.
+func TestAfterARestoreASuccessorIsNotGivenTheFormerBanksOpening(t *testing.T) {
+	lost, o := NewFoundedOutposts(t)[Mars], NewFoundedOutposts(t)[Mars]
+	var bank entry.Bank
+	open := func(at *Outpost) ledger.Answer {
+		return at.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, 0), Memo: "Bakery", Key: "k"}}})[0]
+	}
+	for _, at := range []*Outpost{lost, o} {
+		bank = at.Charter("100-199")
+		Must(t, name(at, bank, "old"))
+		Want(t, "the opening", open(at).Account.Number(), 100)
+		at.Tick(time.Second)
+	}
+	Want(t, "whether its retry is a replay", open(o).Replayed, true)
+	Must(t, name(lost, bank, "new"))
+	lost.Tick(time.Second)
+	Must(t, o.Hooks().ComeBack(lost.Entries(o.Count(Mars)+1)))
+	o.Tick(time.Second)
+	Want(t, "the holdings", holdings(o), "map[new:100-199]")
+	Want(t, "the successor's opening", open(o).Reason, ledger.KeyReused)
+}
+
+func TestKnownIssueARestoreFromBeforeAMergerLosesABanksKeysForOpenings(t *testing.T) {
+	lost, o := NewFoundedOutposts(t)[Mars], NewFoundedOutposts(t)[Mars]
+	open := func(at *Outpost, bank entry.Bank) ledger.Answer {
+		return at.Submit(&ledger.Batch{Bank: bank, Requests: []ledger.Request{{Kind: entry.Open, To: Account(Mars, 250), Amount: 50, Key: "k"}}})[0]
+	}
+	var older entry.Bank
+	for _, at := range []*Outpost{lost, o} {
+		older = at.Charter("100-199")
+		ares := at.Charter("200-299")
+		Must(t, name(at, ares, "ares"))
+		Want(t, "the opening", open(at, ares).Outcome, ledger.Accepted)
+		at.Tick(time.Second)
+	}
+	Must(t, name(lost, older, "ares"))
+	lost.Tick(time.Second)
+	Must(t, o.Hooks().ComeBack(lost.Entries(o.Count(Mars)+1)))
+	o.Tick(time.Second)
+	retry := open(o, o.Charter("100-299"))
+	Want(t, "the holdings", holdings(o), "map[ares:100-299]")
+	knowntest.ExpectFailure(t, retry.Replayed, "the retry is a new request, and gets %v", retry.Reason)
 }
