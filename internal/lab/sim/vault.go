@@ -75,7 +75,8 @@ func (w *World) NewVault(home entry.Outpost) { w.Vaults[home] = w.newStore(home,
 func (w *World) newStore(home entry.Outpost, kind vault.Kind) *Vault {
 	v := &Vault{disk: vfs.NewMem(), Sent: map[string]int64{}, putAt: map[string]time.Duration{}, promised: map[uint64]uint64{}}
 	v.Store = vault.Folder(v.disk, vaultDir)
-	_, err := vault.Create(v.Store, vault.OwnerOf(w.Net, home), kind)
+	w.storesMade++
+	_, err := vault.CreateAs(v.Store, vault.OwnerOf(w.Net, home), kind, fmt.Sprintf("%026d", w.storesMade))
 	w.Must(err)
 	return v
 }

@@ -52,6 +52,8 @@ type World struct {
 	Outposts [][]*Machine
 	// Vaults is by outpost, and nil until AddVaults.
 	Vaults []*Vault
+	// storesMade counts vaults and archives, to tell them apart.
+	storesMade int
 	// Archives is the same, and nil until BoundDisks.
 	Archives []*Vault
 	links    map[network.LinkID]*emulator.Model

@@ -197,7 +197,11 @@ func openAs(s Store, owner Owner, kind Kind) (*Vault, error) {
 // Create makes a store an outpost's vault or backup, unless it is that already. It refuses another's.
 // Either way it proves that objects can be put, listed, got and deleted there, and it leaves no new marker where they can't.
 func Create(s Store, owner Owner, kind Kind) (*Vault, error) {
-	making := rand.Text()
+	return CreateAs(s, owner, kind, rand.Text())
+}
+
+// CreateAs is Create for the simulator. The text that tells one making from another goes into the log, so a seed must decide it.
+func CreateAs(s Store, owner Owner, kind Kind, making string) (*Vault, error) {
 	v, err := openAs(s, owner, kind)
 	if errors.Is(err, ErrMissing) {
 		if err := putMarker(s, marker{version, kind, owner, making, ""}); err != nil {
