@@ -77,9 +77,14 @@ func (e *evidence) difference(v *View) string {
 
 // emptied fails if the vault has lost what a replica's state knows it to have had. It may have lost later commands too, so it says nothing of the disks.
 func (e *evidence) emptied(v *View) error {
-	had := confirmed(v)
+	had, least := confirmed(v), uint64(1)
+	if v.State.From >= had && e.recorded[e.lineage] { // shipping has skipped to there, and is not known to have sent any log
+		least = 0
+	}
 	if kept := v.State.Snapshots; len(kept) > 0 { // one log object that is lost is only damage
-		had = min(had, max(kept[0].Index, 1))
+		had = min(had, max(kept[0].Index, least))
+	} else if least == 0 {
+		had = 0
 	}
 	if e.head() < had || !e.recorded[e.lineage] && v.State.Seen.Beyond(nil) && !e.ends.Beyond(nil) {
 		return fmt.Errorf("%s lacks what the outpost has sent to its vault, so it is new or has been emptied", e.vault)
