@@ -148,6 +148,7 @@ An entry tells of its own day, so [the manual](../README.md#documents) may diffe
 - [growth](growth.md): Trials with 64 outposts, and with 6 million accounts.
 - [harder-size](harder-size.md): Eight outposts and 20 million accounts on separate machines.
 - [costs-of-format-5](costs-of-format-5.md): What the vault and format 5 cost.
+- [costs-of-format-8](costs-of-format-8.md): What the first fixes of format 8 cost, timed beside the seventh release.
 - [limits-kept](limits-kept.md): Whether the fifth release kept the fourth's limits.
 - [release-timings](release-timings.md): The seventh release beside the sixth and the first, and references beside memos.
 - [earlier-figures](earlier-figures.md): Figures that the manual no longer has.

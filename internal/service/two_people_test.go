@@ -159,6 +159,9 @@ func TestHoldersTokensFromBeforeTheRuleMustBeKeptOrRevoked(t *testing.T) {
 }
 
 func TestARepeatGivesNoFreshTokenOnceTheFirstIsForgotten(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a million tokens take minutes under the race detector")
+	}
 	longtest.Slow(t)
 	t.Parallel()
 	o, node := startAlone(t)
