@@ -11,4 +11,4 @@ The link carried 1 Mbit/s, and payments needed a sixth to a third of that. After
 
 **Test.** `sim.TestABusyOutpostRepeatsLittleToASlowVault`.
 
-**Cost.** By reckoning, a busy outpost with a slow store lags by about one and a half uploads, and not by one and a quarter of a second. A quiet one is unchanged.
+**Cost.** By reckoning, a busy outpost with a slow store lags by about one and a half uploads, and not by one and a quarter of a second. A quiet one is unchanged. By a second model's reading, light traffic behind a put of over 32 KiB that hangs is not sent until that put ends. The alarm is up meanwhile.

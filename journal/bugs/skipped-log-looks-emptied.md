@@ -8,8 +8,8 @@
 
 **Wrong guess.** We took it for [Q107](Q107.md), and meant to widen the storm's vouch. But no object had been damaged.
 
-**Fix.** After a skip with nothing sent since, the vault need only have the lineage's record and any snapshot that the state lists.
+**Fix.** After a skip with nothing sent since, the vault need only have the lineage's record and any snapshot after the genesis that the state lists.
 
 **Test.** `vault.TestAVaultIsNotCalledEmptiedForLogThatItWasNeverSent`, and that seed.
 
-**Cost.** In that state, a vault that has lost all its log but not the lineage's record is no longer noticed.
+**Cost.** In that state, a vault that has lost all its log but not the lineage's record is no longer noticed. A second model, which read the fix, gave the case: copies of most disks are taken in that state, the vault later loses all its log and snapshots, and the copies are put back. They then serve without the later payments. A vault that was wholly emptied counts too, if a running leader has written the record again.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 	. "meridian.example/meridian/internal/ledger/ledgertest"
@@ -121,4 +122,18 @@ func TestACaptureThatIsMadeAgainStaysBeforeItsHoldsExpiry(t *testing.T) {
 			Want(t, "its date", capture.AcceptedAt, accepted)
 		})
 	}
+}
+
+func TestKnownIssueACaptureIsRemadeAfterItsHoldsExpiryIfTwoOutpostsAreRestored(t *testing.T) {
+	mars := NewFoundedOutposts(t)[Mars]
+	hold := mars.Request(ledger.Request{Kind: entry.Hold, From: Account(Mars, 1), To: Account(Mars, 2), Amount: 5, Release: ledger.ReleaseAfter(time.Minute)}).ID(Mars)
+	expiry := mars.Row(Mars, hold.Number).AcceptedAt.Add(time.Minute)
+	c := restoreWithTail(t, mars, func() {
+		mars.Request(ledger.Request{Kind: request.Capture, From: Account(Mars, 1), To: Account(Mars, 2), Amount: 5, Of: &hold})
+	})
+	c.Cuts = append(c.Cuts, closing.Cut{Stream: Earth, Count: AccountsEach, Opens: 9, Floor: c.Cuts[0].Floor})
+	learn(t, c, mars)
+	capture := mars.Row(Mars, hold.Number+1)
+	Want(t, "what it pays", capture.Amount, 5)
+	knowntest.ExpectFailure(t, capture.AcceptedAt <= expiry, "it is dated %v after the expiry", capture.AcceptedAt.Sub(expiry))
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/longtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
@@ -142,4 +143,14 @@ func TestANewUETRIsNoEditOfARefusedRow(t *testing.T) {
 	d.expect("frozen new", "march", again...)
 	d.retry = true
 	d.expect("new replayed", "march", again...)
+}
+
+func TestKnownIssueARefusedRowIsPaidOnceItsFileHasNoUETRs(t *testing.T) {
+	plain := newDesk(t)
+	d := plain.detailed()
+	plain.freeze(true)
+	d.expect("frozen", "march", "r1,a:1,a:2,3.00,,"+uetr+",r1,Water")
+	plain.freeze(false)
+	got := d.pay("march", "r1,a:1,a:2,3.00,,,r1,Water")
+	knowntest.ExpectFailure(t, got == "frozen", "with no --retry-refused, the row is %s", got)
 }
