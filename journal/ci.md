@@ -171,3 +171,11 @@ Neither test was changed. Both passed in one more run of their package, where `T
 
 Another model repeated the recorded check on 9bf38452. Eight storms passed, with restores, takeovers, upgrades, a join and a retirement. One with bounded disks was stopped before its verdict.
 It found five of the recorder's eased rules wider than the manual: `payee_in_doubt`, `not_spendable`, `invalid_account` in a run with a join, the bound on memory, and the superseded snapshot. Those stay so.
+
+## The raced tests wait for the real processes
+
+On 7ebcca1d, with nothing beside `.ci/run`, `service.TestAWaitingStreamEndsWhenItsTokenExpires` failed under the race detector. Two streams were reset where they should have said `token_expired`.
+For 75 seconds nearly all of that package's tests stood still, and took up to 60 times as long as in the plain run. That was while the console's tests ran about 70 browsers and their networks.
+By reading, a replica breaks off an answer that has been stuck for a sweep when its token ends, which fits. The reset itself was not reproduced. An earlier run on a crowded machine had failed five other raced tests by their deadlines.
+
+The raced tests now start once those on real processes have ended. No test changed, and the simulations take up the cores that this leaves idle. A model made the change.
