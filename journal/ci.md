@@ -178,4 +178,7 @@ On 7ebcca1d, with nothing beside `.ci/run`, `service.TestAWaitingStreamEndsWhenI
 For 75 seconds nearly all of that package's tests stood still, and took up to 60 times as long as in the plain run. That was while the console's tests ran about 70 browsers and their networks.
 By reading, a replica breaks off an answer that has been stuck for a sweep when its token ends, which fits. The reset itself was not reproduced. An earlier run on a crowded machine had failed five other raced tests by their deadlines.
 
-The raced tests now start once those on real processes have ended. No test changed, and the simulations take up the cores that this leaves idle. A model made the change.
+The raced tests now start once those on real processes have ended. The simulations take up the cores that this leaves idle. A model made the change.
+
+`console.TestAGapIsNoTroubleAndHidesNone` failed in the same minute. Its replicas' logs show a stall of 2.6 s. Luna's last report before the test killed it had the alarm `vault`, which now rises at a lag of one second, so the page rightly went on showing it.
+The test is about planned gaps, and took that report to have no alarm. Its network now has no vaults, and it requires all that it did.

@@ -96,7 +96,9 @@ func TestNewsByADetourIsLateAndNotDark(t *testing.T) {
 
 func TestAGapIsNoTroubleAndHidesNone(t *testing.T) {
 	t.Parallel()
-	l, p := start(t, triangle())
+	options := triangle()
+	options.NoVaults = true // a stall of one second makes a vault late, and luna's last report would keep that alarm for good
+	l, p := start(t, options)
 	c := rig.Must(l.Client(network.Earth1))(t)
 	defer c.Close()
 	plan := "source,destination,contact_start(s),contact_end(s),data_rate(bps),delay(s)\n"
