@@ -182,3 +182,5 @@ The raced tests now start once those on real processes have ended. The simulatio
 
 `console.TestAGapIsNoTroubleAndHidesNone` failed in the same minute. Its replicas' logs show a stall of 2.6 s. Luna's last report before the test killed it had the alarm `vault`, which now rises at a lag of one second, so the page rightly went on showing it.
 The test is about planned gaps, and took that report to have no alarm. Its network now has no vaults, and it requires all that it did.
+
+`cli.TestDetailsWaitForTheUpgradeAndAnOldRunPaysOnce` then failed once. It paid a file just after naming the currency, while the alarm `currency` was still up, and such a file is now refused. It now waits until the outposts agree.

@@ -11,12 +11,12 @@ import (
 )
 
 // awaitCurrency waits for an outpost's own replica to give the code.
-func (o *operator) awaitCurrency(outpost, code string) {
+func (o *operator) awaitCurrency(outpost string) {
 	o.t.Helper()
 	l := o.lab()
 	home, err := l.Network.Outpost(outpost)
 	o.check(err)
-	o.awaitOutput("currency --json --api "+l.ReplicasAt(home)[0].API, 0, `"currency":"`+code+`"`)
+	o.awaitOutput("currency --json --api "+l.ReplicasAt(home)[0].API, 0, `"currency":"EUR"`)
 }
 
 func TestACurrencyOutlastsARestoreAMoveAndAJoin(t *testing.T) {
@@ -32,7 +32,7 @@ func TestACurrencyOutlastsARestoreAMoveAndAJoin(t *testing.T) {
 	o.run("up --detach --currency USD", 1, "can't be changed")
 	o.run("up --detach", 0, "")
 	for _, outpost := range []string{"earth", "mars", "vesta"} {
-		o.awaitCurrency(outpost, "EUR")
+		o.awaitCurrency(outpost)
 	}
 }
 
@@ -48,7 +48,7 @@ func TestOutpostsThatDifferInTheirCurrencyRaiseAnAlarm(t *testing.T) {
 
 	o.write(file, string(unnamed))
 	o.run("currency EUR", 0, "")
-	o.awaitCurrency("mars", "EUR")
+	o.awaitCurrency("mars")
 	labtest.Await(t, "the alarms to end", func() bool { return !strings.Contains(string(o.run("status", 0, "")), "ALARM") })
 }
 
@@ -60,5 +60,5 @@ func TestACurrencyIsNamedOnlyOnceTheReplicasHereAreUpgraded(t *testing.T) {
 	u.run("currency", 0, "has not named")
 	u.upgradeAll("mars", "ceres")
 	u.run("currency EUR", 0, "is EUR")
-	u.awaitCurrency("mars", "EUR")
+	u.awaitCurrency("mars")
 }

@@ -88,6 +88,11 @@ func TestDetailsWaitForTheUpgradeAndAnOldRunPaysOnce(t *testing.T) {
 	u.awaitOutput("pay --file sheet.csv --run soil --runs-dir runs", 1, "every outpost has been upgraded")
 	u.upgradeAll("ceres")
 	u.run("currency EUR", 0, "")
+	for _, name := range outpostNames {
+		u.awaitCurrency(name)
+	}
+	// No file that names a currency is paid until Mars has heard that the others have the same.
+	labtest.Await(t, "the outposts to agree on it", func() bool { return !strings.Contains(string(u.run("status", 0, "")), ": currency") })
 	labtest.Await(t, "Mars to take details", func() bool { return u.command(pay).Run() == nil })
 
 	u.run("pay --file suppliers.xml --run renamed --runs-dir runs", 1, "possible_duplicate")
